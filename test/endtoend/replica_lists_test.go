@@ -51,9 +51,11 @@ func TestHostsLearnTheirSlotsThroughGrowthRestartsAndDraws(t *testing.T) {
 		time.Sleep(35 * time.Second)
 		grown := expectKnownSlots(t, "growth", n, hostCount)
 
-		n.RestartPeer(hostCount - 1)
-		time.Sleep(5 * time.Second)
-		expectKnownSlots(t, "restart", n, hostCount)
+		for range 2 { // The first check-in after a draw brings the page in any case.
+			n.RestartPeer(hostCount - 1)
+			time.Sleep(5 * time.Second)
+			expectKnownSlots(t, "restart", n, hostCount)
+		}
 
 		n.StopPeer(hostCount - 1)
 		time.Sleep(170 * time.Second)

@@ -21,7 +21,11 @@ func (e *Engine) startSave(l *ledger.Ledger, retainHeight int64) {
 	height, copied := l.Height(), l.CopyState()
 	go func() {
 		defer e.saver.mutex.Unlock()
-		if err := e.snapshots.saveSnapshot(height, copied.Encode()); err != nil {
+		encoded, err := copied.Encode()
+		if err == nil {
+			err = e.snapshots.saveSnapshot(height, encoded)
+		}
+		if err != nil {
 			e.config.Logger.Error("ledger snapshot not saved; blocks are retained", "height", height, "error", err)
 			return
 		}

@@ -109,16 +109,14 @@ func TestListsAreRegionalAndChangeOncePerEpoch(t *testing.T) {
 
 func TestListsFollowAGrowingRosterBetweenRotations(t *testing.T) {
 	t.Parallel()
-	c := newListChain(t, epoch.Version4, 5)
-	expectEqual(t, "list count of 5 hosts", len(c.getLists()), 1)
-	cohorts, startedAt := c.GetLatestHeader().Cohorts, c.now
-	c.addLocatedHosts(5, 995)
+	c := newListChain(t, epoch.Version4, 100)
+	c.expectRegionalLists(5, 20)
+	first, cohorts, startedAt := c.getLists(), c.GetLatestHeader().Cohorts, c.now
+	c.addLocatedHosts(100, 900)
 	expectEqual(t, "the cohorts continue", slices.Equal(c.commitUntilHeader().Cohorts, cohorts), true)
 	expectAtMost(t, "delay of the lists", int(c.now-startedAt), minListInterval+2*testBlockInterval)
 	c.expectRegionalLists(5, 100)
-	for id, list := range c.getLists() {
-		expectEqual(t, "a first host retains slot 0 of "+id.String(), getPeerIndex(list[0]) < 5 && getPeerIndex(list[1]) < 5, false)
-	}
+	expectAtMost(t, "slots that the first 100 hosts retain", 100-countChangedSlots(first, c.getLists()), 5)
 }
 
 func TestSplitTopicGetsListsWithItsShards(t *testing.T) {

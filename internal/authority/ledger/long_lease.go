@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
 )
@@ -28,6 +29,9 @@ func (u slotUnits) countHalves() int {
 
 // shortTickets holds the slots whose latest ticket has a MinLease while an earlier one without it is valid, and the expiry of that.
 type shortTickets map[slotKey]int64
+
+// maxShortTicketCount keeps a snapshot decodable. Further slots gain their MinLease at a later renewal.
+const maxShortTicketCount = codec.MaxArrayLength
 
 // slotKey is a provider's position in a topic.
 type slotKey [32]byte
@@ -66,7 +70,7 @@ func (l *Ledger) grantLease(slot topicSlot, claim *Claim) slotUnits {
 		return 0
 	case slot.isVacant() || slot.Units.countsHalf():
 		return halfUnitsFlag
-	case s.Time >= slot.RenewsAt && s.ShortTickets[id] == 0:
+	case s.Time >= slot.RenewsAt && s.ShortTickets[id] == 0 && len(s.ShortTickets) < maxShortTicketCount:
 		if s.ShortTickets == nil {
 			s.ShortTickets = make(shortTickets)
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/testing/long"
@@ -42,7 +43,9 @@ func TestUnitsCountHalfWhileNoValidTicketAdmitsAShortLease(t *testing.T) {
 	c.expectLease("before the renewal", longClaim, 0, 4)
 	c.advanceTime(lifetime / 2)
 	c.expectLease("while the short ticket is valid", longClaim, epoch.LongLease, 4)
-	c.advanceTime(lifetime / 2)
+	c.advanceTime(lifetime / 8)
+	c.expectLease("after a sweep", longClaim, epoch.LongLease, 4)
+	c.advanceTime(3 * lifetime / 8)
 	c.expectLease("after its expiry", longClaim, epoch.LongLease, 2)
 	expectEqual(t, "len(ShortTickets)", len(c.state.ShortTickets), 0)
 }
@@ -115,6 +118,17 @@ func TestTargetPopulationNeeds64Shards(t *testing.T) {
 	expectEqual(t, "maxLeafCount", changes.maxLeafCount, 64)
 	expectAtMost(t, "maxCohortCount", changes.maxCohortCount, 76)
 	expectEqual(t, "lead", w.getRotation(header).getLead(), largeStateLead)
+}
+
+func TestShortTicketsStayDecodable(t *testing.T) {
+	t.Parallel()
+	c := newChain(t, nil)
+	c.state.ShortTickets = make(shortTickets, maxShortTicketCount)
+	for index := range uint32(maxShortTicketCount) {
+		c.state.ShortTickets[slotKey{byte(index), byte(index >> 8), byte(index >> 16)}] = 1
+	}
+	c.grantLease(topicSlot{Units: 1}, new(newLongClaim(0, 1)))
+	expectAtMost(t, "len(ShortTickets)", len(c.state.ShortTickets), codec.MaxArrayLength)
 }
 
 // BenchmarkTargetPopulation runs at full size. Run it with -benchtime=1x.

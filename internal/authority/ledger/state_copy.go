@@ -67,11 +67,11 @@ func (l *Ledger) CopyState() *StateCopy {
 	return c
 }
 
-// Encode returns what Ledger.Encode returned at the time of the copy.
-func (c *StateCopy) Encode() []byte {
+// Encode returns what Ledger.Encode returned at the time of the copy. It fails for a state that Decode would refuse too.
+func (c *StateCopy) Encode() ([]byte, error) {
 	var s state
 	if err := codec.Decode(c.remainder, &s); err != nil {
-		panic(fmt.Sprintf("ledger: state does not decode: %v", err))
+		return nil, fmt.Errorf("decode the copied ledger state: %w", err)
 	}
 	s.Members, s.Withdrawals = make(map[record.PublicKey]*member, len(c.members)), c.withdrawals
 	for i := range c.members {
@@ -83,5 +83,5 @@ func (c *StateCopy) Encode() []byte {
 			s.Measurements.ByKey[entry.key] = entry.value
 		}
 	}
-	return s.encode()
+	return s.encode(), nil
 }

@@ -32,8 +32,8 @@ func TestStateCopyOutlastsLaterBlocks(t *testing.T) {
 		c.commitUnanimously(Batch{Presence: append(newDepartureBatch(1, 1).Presence, moved), Activity: []ActivityVote{{Key: claim.Key, IsInactive: true}}})
 		c.advanceTime(c.Parameters().TicketLifetime)
 		for copied, expected := range copies {
-			if actual := copied.Encode(); !bytes.Equal(actual, expected) {
-				t.Fatalf("version=%d: a copy encodes to %d other bytes than the %d of its ledger", version, len(actual), len(expected))
+			if actual, err := copied.Encode(); err != nil || !bytes.Equal(actual, expected) {
+				t.Fatalf("version=%d: a copy encodes to %d other bytes than the %d of its ledger; err=%v", version, len(actual), len(expected), err)
 			}
 		}
 	}
@@ -49,7 +49,8 @@ func BenchmarkSnapshot(b *testing.B) {
 		copiedAt := time.Now()
 		b.ReportMetric(float64(len(c.Encode()))/1e6, "snapshot-MB")
 		encodedAt := time.Now()
-		copied.Encode()
+		_, err := copied.Encode()
+		requireSuccess(b, err)
 		b.ReportMetric(copiedAt.Sub(startedAt).Seconds(), "copy-s")
 		b.ReportMetric(encodedAt.Sub(copiedAt).Seconds(), "encode-s")
 		b.ReportMetric(time.Since(encodedAt).Seconds(), "encode-copy-s")

@@ -18,7 +18,7 @@ const (
 	UnitLease  = 120 * second
 )
 
-// LongLease, in milliseconds, is the MinLease of the tickets whose units count half against Parameters.CohortCapacity.
+// LongLease is the MinLease, in milliseconds, of the tickets whose units count half against Parameters.CohortCapacity.
 const LongLease = 2 * UnitLease
 
 // Refusals that a new ticket resolves.
