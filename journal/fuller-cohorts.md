@@ -2,12 +2,16 @@
 
 ## Problem
 
-With 300,000 providers the directory needed about 150 cohorts of 160 seats. Each cohort is another chance for liars to stall a topic, so the network's risk was nine times that of its first 16.
+With 300,000 providers the directory needed over 100 cohorts of 160 seats. Each cohort is another chance for liars to stall a topic, so the network's risk was over six times that of its first 16.
 
 ## Long leases count half
 
-A lease of at least 240 s is renewed at most half as often as the one that defines a unit. The ledger ran with 250,000 providers on one topic and 50,000 on 200 others, through five hours of 15% hourly churn.
-At a sixteenth of that size and of its limits, it needed 72 cohorts, and 64 shards for that topic.
+A lease of at least 240 s is renewed at most half as often as the one that defines a unit. `BenchmarkTargetPopulation` runs the ledger with 250,000 providers on one topic and 50,000 on 200 others, through five hours of 15% hourly churn (one run each):
+
+| Tickets | Cohorts | Shards of the large topic | Records of the fullest cohort |
+|---|---|---|---|
+| whole units | 103 | 256 | 3,587 |
+| long leases count half | 72 | 64 | 6,306 |
 
 | Decision | Reason |
 |---|---|
