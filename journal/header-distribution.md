@@ -82,7 +82,7 @@ authority: 1.2 requests per second and peer. A search now omits the authorities 
 ## Not built
 
 Headers as differences from the previous one. By calculation they would shrink from 4.1 to 1.7 kB, which is about 3% of
-all bytes in the main job.
+all bytes in the main job. Version 4 has them, for larger networks: see [header-sections.md](header-sections.md).
 
 Remembering the peers that other peers recommend. Liars recommend only liars while honest peers
 recommend a fair mix, so the liars' share of the contacts only grows. Hints live for one fetch; contacts

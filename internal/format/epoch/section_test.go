@@ -248,6 +248,28 @@ func TestAlteredProofIsRejected(t *testing.T) {
 	}
 }
 
+// Each proof is valid under the signed root. An omitted section must not read as an empty one.
+func TestProofWithoutASectionIsRejectedOrLeavesItUnknown(t *testing.T) {
+	series := newRotatedSeries(16)
+	whole := series.Latest.View()
+	prover := epoch.NewHeaderProver(whole)
+	for index := range prover.BuildProof(&series.SplitTopic, nil, nil).Sections {
+		proof := prover.BuildProof(&series.SplitTopic, nil, nil)
+		prover.OmitSection(proof, index)
+		view, err := series.Genesis.VerifyProof(proof, nil)
+		if errors.Is(err, codec.ErrMalformed) {
+			continue
+		} else if err != nil {
+			t.Fatal(err)
+		}
+		_, hasCohort := view.FindCohortInfo(view.FindRootCohort(series.SplitTopic))
+		_, hasLists := view.FindStripeLists(whole.ListStripes(series.SplitTopic)[0])
+		if hasCohort == hasLists || describeView(view, series.SplitTopic) != describeView(whole, series.SplitTopic) {
+			t.Errorf("sectionIndex=%d: hasCohort=%t, hasLists=%t, expected one unknown section and otherwise exact answers", index, hasCohort, hasLists)
+		}
+	}
+}
+
 func FuzzHeaderUpdate(f *testing.F) {
 	series := newRotatedSeries(3)
 	base := series.Latest
