@@ -70,7 +70,7 @@ header alone would have cost most of them a round trip and the whole header. Aut
 |---|---|---|---|
 | whole headers | 198 | 269 | not run |
 | proofs, and no headers that only created cohorts | 177 | 200 | not run |
-| + referrals packed in 7 bytes per address instead of 32 | MEMORY_ROW |
+| + referrals packed in 7 bytes per address instead of 32 | 128 | 127 | 137 |
 
 I had expected the headers to be most of it. The profile showed the referrals, of which a seeker of small topics collects up to 72 per cohort. My first measurement subtracted the heap before the
 seekers started, and gave 2.4 MB each: the test's servers had grown meanwhile.
