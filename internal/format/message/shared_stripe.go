@@ -46,8 +46,8 @@ type StateBundle struct {
 	Updates []StateUpdate
 	// Generation is that of the server's latest header.
 	Generation uint64
-	// IsFull is set if the server has too many children.
-	IsFull bool
+	// IsFull is set if the server has too many children, and IsTruncated if it has further updates.
+	IsFull, IsTruncated bool
 }
 
 // EstimatorCount is the number of first slots of a shared stripe's list whose hosts estimate the region's demand.

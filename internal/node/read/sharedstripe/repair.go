@@ -23,10 +23,13 @@ const (
 	maxRetryDelay = 20 * time.Second
 )
 
-// isLoaded reports whether each of indexes has a version, and no topic awaits its first download.
+// isLoaded reports whether each of indexes has a version, and no topic awaits its first download, or the downloads have stalled.
 func (s *store) isLoaded(indexes []int) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if time.Since(s.downloadedAt) > maxStartStall {
+		return true
+	}
 	for _, topic := range s.missing {
 		if !topic.base.IsWhole() {
 			return false
@@ -94,7 +97,9 @@ func (s *store) releaseTopic(id record.TopicID, result fetch.Base, err error) {
 	defer s.mutex.Unlock()
 	topic := s.missing[id]
 	if !topic.base.IsWhole() {
-		s.downloadCount--
+		if s.downloadCount--; err == nil {
+			s.downloadedAt = time.Now()
+		}
 	}
 	if topic.isClaimed, topic.base = false, result; err != nil {
 		topic.attemptCount++

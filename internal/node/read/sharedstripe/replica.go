@@ -27,8 +27,8 @@ import (
 const (
 	// settlingDelay is how long a replica holds a version before it offers it. By then the other replicas hold it too.
 	settlingDelay = 600 * time.Millisecond
-	// maxStartTime ends the start of a replica that cannot obtain some cohort or topic.
-	maxStartTime = 45 * time.Second
+	// maxStartStall without a finished download ends the start of a replica that cannot obtain some cohort or topic.
+	maxStartStall = 20 * time.Second
 )
 
 // Stats counts the work of a Replica since its start.
@@ -52,8 +52,9 @@ type Replica struct {
 	announcer announcer
 	// pollers is indexed by cohort.
 	pollers [epoch.MaxCohortCount]poller
-	// parent is asked first for the next bundle. Only runUpdates uses it.
-	parent netip.AddrPort
+	// parent is asked first for the next bundle. sampledAt is when a random certificate of one was verified. Only runUpdates uses them.
+	parent    netip.AddrPort
+	sampledAt time.Time
 	// isReady is set once, when the replica has loaded the stripe.
 	isReady atomic.Bool
 	// isFetchingHeaders is set while fetchHeaders runs.
@@ -71,6 +72,7 @@ func Start(client *fetch.Client, list epoch.ListID, placement *follower.Placemen
 	r := &Replica{client: client, cache: client.Config().Resolver, list: list, startedAt: time.Now()}
 	r.interval = time.Duration(client.Config().Genesis.Parameters.RoundInterval) * time.Millisecond
 	r.store.parameters, r.store.missing = &client.Config().Genesis.Parameters, map[record.TopicID]*missingTopic{}
+	r.store.downloadedAt = r.startedAt
 	r.announcer.current.Store(newAnnouncement())
 	r.announcer.bundleQuota = limit.NewKeyed[netip.AddrPort](maxBundlesPerRound/r.interval.Seconds(), maxBundlesPerRound, maxChildCount)
 	r.placement.Store(placement)

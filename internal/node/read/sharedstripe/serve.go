@@ -45,8 +45,14 @@ type announcer struct {
 	bundleQuota *limit.Keyed[netip.AddrPort]
 
 	mutex sync.Mutex
-	// servedAt holds when each child has last received a bundle.
-	servedAt map[netip.AddrPort]time.Time
+	// sent lists the bundles of the last round to children, oldest first.
+	sent []sentBundle
+}
+
+type sentBundle struct {
+	child  netip.AddrPort
+	length int
+	sentAt time.Time
 }
 
 // announceVersions passes on the latest versions, except for those whose records are about to arrive.
@@ -67,18 +73,18 @@ func (r *Replica) announceVersions() {
 	}
 }
 
-// addChild returns the number of children that have received a bundle within window, including child.
-func (a *announcer) addChild(child netip.AddrPort, window time.Duration) int {
+// addBundle records sent, and returns the number of children within window and the bytes that sent.child has received in it.
+func (a *announcer) addBundle(sent sentBundle, window time.Duration) (childCount, length int) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	recent := map[netip.AddrPort]time.Time{child: time.Now()}
-	for other, servedAt := range a.servedAt {
-		if other != child && time.Since(servedAt) < window {
-			recent[other] = servedAt
+	a.sent = append(slices.DeleteFunc(a.sent, func(earlier sentBundle) bool { return time.Since(earlier.sentAt) >= window }), sent)
+	isChild := map[netip.AddrPort]bool{}
+	for _, recent := range a.sent {
+		if isChild[recent.child] = true; recent.child == sent.child {
+			length += recent.length
 		}
 	}
-	a.servedAt = recent
-	return len(recent)
+	return len(isChild), length
 }
 
 // AllowBundle reports whether child is entitled to one more bundle outside its share as a host.
@@ -92,7 +98,7 @@ func (r *Replica) BuildBundle(ctx context.Context, client netip.AddrPort, reques
 	bundle = &message.StateBundle{}
 	for ctx.Err() == nil {
 		current := r.announcer.current.Load()
-		if bundle.Updates, length = r.buildUpdates(current, request.Known); len(bundle.Updates) > 0 {
+		if length = r.addUpdates(bundle, current, request.Known); len(bundle.Updates) > 0 {
 			break
 		}
 		select {
@@ -102,12 +108,14 @@ func (r *Replica) BuildBundle(ctx context.Context, client netip.AddrPort, reques
 	}
 	bundle.Generation = r.cache.GetLatestGeneration()
 	if r.IsChild(client) {
-		bundle.IsFull = !follower.HasRoomForChildren(r.client, r.announcer.addChild(client, r.interval*3/4), length)
+		childCount, roundLength := r.announcer.addBundle(sentBundle{client, length, time.Now()}, r.interval*3/4)
+		bundle.IsFull = !follower.HasRoomForChildren(r.client, childCount, roundLength)
 	}
 	return bundle, length
 }
 
-func (r *Replica) buildUpdates(current *announcement, knownStates []message.KnownState) (updates []message.StateUpdate, totalLength int) {
+// addUpdates adds to bundle those of current that follow knownStates, and returns their length in bytes.
+func (r *Replica) addUpdates(bundle *message.StateBundle, current *announcement, knownStates []message.KnownState) (totalLength int) {
 	var isAnswered [epoch.MaxCohortCount]bool
 	for _, known := range knownStates {
 		timestamp := current.timestamps[known.Index]
@@ -126,12 +134,12 @@ func (r *Replica) buildUpdates(current *announcement, knownStates []message.Know
 			continue
 		}
 		update := r.announcer.getUpdate(newest, selectBase(states, known))
-		if len(updates) > 0 && totalLength+update.length > follower.MaxBundleLength {
+		if bundle.IsTruncated = len(bundle.Updates) > 0 && totalLength+update.length > follower.MaxBundleLength; bundle.IsTruncated {
 			break
 		}
-		updates, totalLength = append(updates, update.StateUpdate), totalLength+update.length
+		bundle.Updates, totalLength = append(bundle.Updates, update.StateUpdate), totalLength+update.length
 	}
-	return updates, totalLength
+	return totalLength
 }
 
 // BuildMemberUpdates answers a poll from states, which a member retains of one cohort under layout, oldest first. It prefers the latest

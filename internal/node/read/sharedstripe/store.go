@@ -75,6 +75,8 @@ type store struct {
 	needsIndex [epoch.MaxCohortCount]bool
 	// workerCount goroutines fetch missing topics, of which downloadCount have no base.
 	workerCount, downloadCount int
+	// downloadedAt is when the last download finished, or the replica started.
+	downloadedAt time.Time
 }
 
 func (s *store) getHistory(cohortIndex int) []*version {

@@ -60,7 +60,7 @@ func (r *Replica) runUpdates(ctx context.Context) {
 			r.runChildRound(ctx, parents, indexes)
 		}
 		r.startWorkers()
-		if !r.IsReady() && (r.store.isLoaded(indexes) || time.Since(r.startedAt) > maxStartTime) {
+		if !r.IsReady() && r.store.isLoaded(indexes) {
 			r.isReady.Store(true)
 		}
 	}
@@ -84,8 +84,11 @@ func (r *Replica) discardObsoleteVersions(indexes []int) {
 // runChildRound loads one bundle. It polls the members of each cohort that the parents leave without a fresh version.
 func (r *Replica) runChildRound(ctx context.Context, parents []netip.AddrPort, indexes []int) {
 	startedAt := time.Now()
-	err := r.fetchBundle(ctx, parents, indexes)
+	isTruncated, err := r.fetchBundle(ctx, parents, indexes)
 	r.announceVersions()
+	for continuedAt := time.Now(); err == nil && isTruncated && time.Since(continuedAt) < r.interval/2; r.announceVersions() {
+		isTruncated, err = r.fetchBundle(ctx, r.listParents(r.parent), indexes)
+	}
 	// The usual age at the arrival of a bundle is below one round, and one missed round is harmless.
 	maxAge := min(3*r.interval, epoch.MaxSnapshotAge*time.Millisecond-follower.MinOfferLifetime-r.interval)
 	for _, index := range indexes {
@@ -107,7 +110,7 @@ func (r *Replica) isOverdue(cohortIndex int, maxAge time.Duration) bool {
 }
 
 // fetchBundle asks parents, in their order, for later versions of the cohorts with indexes.
-func (r *Replica) fetchBundle(ctx context.Context, parents []netip.AddrPort, indexes []int) error {
+func (r *Replica) fetchBundle(ctx context.Context, parents []netip.AddrPort, indexes []int) (isTruncated bool, err error) {
 	query := &message.StateBundleRequest{List: r.list}
 	for _, index := range indexes {
 		query.Known = append(query.Known, r.store.describeState(index))
@@ -115,14 +118,15 @@ func (r *Replica) fetchBundle(ctx context.Context, parents []netip.AddrPort, ind
 	ctx, cancel := context.WithTimeout(ctx, fetch.BundleHoldTime)
 	defer cancel()
 	r.parent = netip.AddrPort{}
-	return fetch.QueryParents(ctx, r.client, rpc.FetchStateBundle, parents, query, func(parent netip.AddrPort, bundle *message.StateBundle) error {
+	err = fetch.QueryParents(ctx, r.client, rpc.FetchStateBundle, parents, query, func(parent netip.AddrPort, bundle *message.StateBundle) error {
 		r.fetchHeaders(parent, bundle.Generation)
 		isFaultless, err := r.acceptBundle(parent, bundle, indexes)
-		if err == nil && isFaultless && !bundle.IsFull {
+		if isTruncated = bundle.IsTruncated; err == nil && isFaultless && (!bundle.IsFull || isTruncated) {
 			r.parent = parent
 		}
 		return err
 	})
+	return isTruncated, err
 }
 
 // fetchHeaders asks source for its headers in the background, if it claims a later generation than the latest cached one.
@@ -138,7 +142,7 @@ func (r *Replica) fetchHeaders(source netip.AddrPort, generation uint64) {
 	})
 }
 
-// acceptBundle adds the versions of bundle, and verifies a random one of them. It fails unless it has added any.
+// acceptBundle adds the versions of bundle, and verifies a random one of them unless it has just done so. It fails unless it has added any.
 // isFaultless is set if parent has omitted nothing that the replica needs.
 func (r *Replica) acceptBundle(parent netip.AddrPort, bundle *message.StateBundle, indexes []int) (isFaultless bool, _ error) {
 	isPending := map[int]bool{}
@@ -159,7 +163,11 @@ func (r *Replica) acceptBundle(parent netip.AddrPort, bundle *message.StateBundl
 		if latest := r.store.getLatest(index); latest != nil && latest.getTimestamp() >= certificate.Checkpoint.Timestamp {
 			continue
 		}
-		omittedCount, err := r.acceptUpdate(parent, &updates[i], addedCount == 0)
+		isSampled := time.Since(r.sampledAt) > r.interval*2/3
+		omittedCount, err := r.acceptUpdate(parent, &updates[i], isSampled)
+		if isSampled && err == nil {
+			r.sampledAt = time.Now()
+		}
 		if errors.Is(err, errForged) {
 			r.discardForgeries(parent, nil)
 			return false, err
