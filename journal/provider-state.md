@@ -1,5 +1,7 @@
 # A provider never forgets what was saved
 
+[A content version](content-version.md) has replaced the first rule, the bits in the issue time and the deferral.
+
 The provider stored one intent per topic, which served as the request, the saved content and the reason to clean up.
 Thirteen bugs in `bugs/` came from that. A topic now has the last saved advertisement, the pending requests and a pending release.
 

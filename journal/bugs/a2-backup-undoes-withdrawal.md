@@ -1,5 +1,7 @@
 # A restored backup undid a withdrawal
 
+Under protocol version 4, the second restore in one outage is fixed by [the content version](../content-version.md). Some tests have new names.
+
 - **Found by:** a model tester, with a history checker.
 - **Symptom:** a provider that was restored over one longest lease after its withdrawal, or during a cohort's gap, was listed again.
 - **Cause:** only the cohort knew of the withdrawal, so the node could not tell a restore from a long shutdown.

@@ -1,5 +1,7 @@
 # N120: a restart dropped a request that followed an unstored renewal
 
+Under protocol version 4, every case below is fixed by [the content version](../content-version.md). Some tests have new names.
+
 - **Found by:** a model developer, from reading.
 - **Symptom:** the disk missed a renewal. After a restart without a network, a DELETE, PUT or PATCH ended as `not_saved`. After another, the node renewed the old content for good.
 - **Cause:** a request on an unmeasured clock has no date, so the renewal looked like a later write.

@@ -1,5 +1,7 @@
 # N160: a restart dropped a stored change after one unstored renewal
 
+Under protocol version 4, every case below is fixed by [the content version](../content-version.md). Some tests have new names.
+
 - **Found by:** a model tester. It was a regression of [W12](w12-backup-with-pending-write.md)'s fix.
 - **Symptom:** a PUT waited for its ticket and ended as `not_saved`. The disk was full during a renewal, or the node was killed while it stored one. After the restart, it renewed the old content for good.
 - **Cause:** a renewal is sent before its time is stored, so it looked like a later write. [N120](n120-undated-request-is-dropped.md) covered only requests without a date.

@@ -1,5 +1,7 @@
 # N161: a snapshot's pending change overrode a later saved write
 
+Under protocol version 4, the remainder is fixed by [the content version](../content-version.md). Some tests have new names.
+
 - **Found by:** a model tester. It was a regression of the first fix of [N160](n160-dated-change-is-dropped.md).
 - **Symptom:** a PUT ended as `not_saved`, and a later PUT of the previous content was saved. After a rollback of the disk to a time between them, the node published the first PUT for good.
   The authorities did not know of the later one: they were down, or ran version 2.

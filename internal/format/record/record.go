@@ -259,8 +259,8 @@ func (r Record) Capacity() uint64 { return binary.BigEndian.Uint64(r.data[capaci
 // IsVersion2 reports whether the record has the format "cohortnet/r2".
 func (r Record) IsVersion2() bool { return r.data[len(magic)-1] == version2Magic[len(magic)-1] }
 
-// ChangedAt returns the content version: the issue time of the first record that carried the provider's
-// latest request. It is 0, for unknown, in format version 1.
+// ChangedAt returns the content version: the time of the request that the record carries.
+// It is 0, for unknown, in format version 1.
 func (r Record) ChangedAt() int64 {
 	if !r.IsVersion2() {
 		return 0

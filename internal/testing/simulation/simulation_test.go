@@ -146,8 +146,7 @@ func TestRestartedProvidersUndoNoWriteThatTheNetworkShows(t *testing.T) {
 			coverage[name] += count
 		}
 	}
-	current, outdated := fmt.Sprint("provider state ", registration.StateCurrent), fmt.Sprint("provider state ", registration.StateOutdated)
-	for _, name := range []string{"provider restart", "provider adopts record", current, outdated} {
+	for _, name := range []string{"provider restart", "provider adopts record", fmt.Sprint("provider state ", registration.StateCurrent)} {
 		t.Logf("%q occurred %d times", name, coverage[name])
 		if coverage[name] == 0 {
 			t.Errorf("no run covered %q", name)

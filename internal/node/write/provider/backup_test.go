@@ -431,3 +431,31 @@ func TestBackupYieldsToWithdrawalInAStalledLedger(t *testing.T) {
 		h.requireError(err, provider.ErrNotAdvertised)
 	})
 }
+
+// The request ends as not saved, before the provider has measured its clock or read its record.
+func TestKnownIssueRestartDropsARequestOnAnOutdatedDisk(t *testing.T) {
+	for name, write := range map[string]func(*harness) error{
+		"undated advertisement": func(h *harness) error { return h.advertiseCapacity(3) },
+		"update":                func(h *harness) error { return h.updateContent(func(a *provider.Advertisement) { a.Capacity = 3 }) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var failure error
+			synctest.Test(t, func(t *testing.T) {
+				h := newHarness(t, nil)
+				h.stopAfterChange()
+				h.isCohortDown.Store(true)
+				h.isDirectoryDown.Store(name != "update")
+				h.startProvider(0)
+				h.requireError(write(h), provider.ErrNotSaved)
+				h.crashProvider()
+				h.isCohortDown.Store(false)
+				h.isDirectoryDown.Store(false)
+				h.startProvider(0)
+				failure = h.checkSettledCapacity(3)
+				h.requireWarning("was not applied", failure != nil)
+			})
+			knownissue.Report(t, "unsaved-request-is-dropped", failure)
+		})
+	}
+}

@@ -22,7 +22,7 @@ import (
 // must be saved while members that restarted with the provider still flag their snapshots.
 const directoryTimeout = enrollment.MaxLedgerLead*time.Millisecond + taskTimeout
 
-var errRequestDropped = errors.New("a pending request of the previous release was not applied, because the cohort holds a later record; repeat it if it is still valid")
+var errRequestDropped = errors.New("a pending request was not applied, because the network holds a later write; repeat it if it is still valid")
 
 // advanceResolver drives the registration.Resolver, which compares a resumed state with the network.
 func (w *worker) advanceResolver(now int64) {
@@ -168,7 +168,7 @@ func (w *worker) applyEffects(effects registration.Effects, adopted *intent) {
 	s.withdrawnAt = max(s.withdrawnAt, effects.WithdrawnAt)
 	if request := s.findStoredRequest(); effects.DropsRequest && request != nil {
 		s.operations = slices.DeleteFunc(s.operations, (*operation).isStoredRequest)
-		if !s.IsTracked && s.saved != nil && !s.saved.equals(request) {
+		if s.saved != nil && !s.saved.equals(request) {
 			p.dropReasons[w.topic] = fmt.Errorf("topic=%q: %w", s.topic, errRequestDropped)
 		}
 	}
