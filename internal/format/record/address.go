@@ -14,7 +14,7 @@ type Flags uint8
 const (
 	// FlagDefaultAddress is set if the address is the node's external one, because the request gave none.
 	FlagDefaultAddress Flags = 1 << iota
-	// FlagReachable, which requires FlagDefaultAddress, is set if the node has found that address reachable.
+	// FlagReachable is set if the node has found that address reachable. It requires FlagDefaultAddress.
 	FlagReachable
 )
 

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -233,5 +235,24 @@ func TestUndatedUpdateOfAMovedDirectorySurvivesARestart(t *testing.T) {
 		h.isOffline.Store(false)
 		h.startProvider(0)
 		h.requireSettledCapacity(2)
+	})
+}
+
+// A record with a version that the disk lacks would make a later undated request look outdated.
+func TestUndatedAdvertisementWaitsUntilTheDiskHoldsItsVersion(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, nil)
+		h.isOffline.Store(true)
+		h.restartProvider()
+		h.requireError(h.advertiseCapacity(1), provider.ErrNotSaved)
+		h.setDiskFault(diskFull)
+		h.isOffline.Store(false)
+		h.requireNoSignature(settleTime)
+		if status := h.Status().Registrations[0]; !strings.Contains(status.LastError, syscall.ENOSPC.Error()) {
+			t.Errorf("status=%+v, expected the disk's error", status)
+		}
+		h.setDiskFault(diskHealthy)
+		h.requireSettledCapacity(1)
 	})
 }

@@ -81,8 +81,9 @@ func TestRecordFormatFollowsTheProtocolVersionWithoutALapse(t *testing.T) {
 
 		h.network.ProtocolVersion = epoch.Version4
 		h.network.StartEpoch(5*time.Second, nil, []int{0, 1, 2, 3})
-		if content := h.requireCapacity(1, defaultLease); content.ChangedAt == 0 || content.Flags != record.FlagDefaultAddress {
-			t.Fatalf("content=%+v one lease after the activation, expected format 2", content)
+		// One renewal precedes the activation, the next finds the header, and the third has the new format.
+		if content := h.requireCapacity(1, 2*defaultLease); content.ChangedAt == 0 || content.Flags != record.FlagDefaultAddress {
+			t.Fatalf("content=%+v two leases after the activation, expected format 2", content)
 		}
 		h.requireNoError(h.advertiseContent(endorsed))
 		h.restartProvider()

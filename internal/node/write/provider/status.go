@@ -124,8 +124,8 @@ func (w *worker) getLastError() error {
 	switch {
 	case w.clockTask.err != nil && !w.provider.config.Clock.IsSynchronized():
 		return w.clockTask.err
-	case latest != nil && !latest.isStored && latest.intent.isAdvertisement():
-		return cmp.Or(latest.writeErr, errNotWritten)
+	case latest != nil && (!latest.isStored || latest.version > w.disk.version) && latest.intent.isAdvertisement():
+		return cmp.Or(w.disk.err, errNotWritten)
 	case w.state.Err() != nil && w.applied == nil:
 		return w.state.Err()
 	case w.state.State() == registration.StateAmbiguous && latest != nil && latest.isResumed:
