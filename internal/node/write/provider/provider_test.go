@@ -260,3 +260,15 @@ func TestAdvertisementBeyondBandwidthBudgetIsRefusedUntilWithdrawal(t *testing.T
 	}
 	advertiseTopic("second", 0, nil)
 }
+
+// The authorities test only the address of a serving node.
+func TestOnlyADefaultAddressThatTheAuthoritiesReachIsReachable(t *testing.T) {
+	network := testnet.Start(t, testnet.Options{})
+	providing := network.AddPeer(func(config *node.Config) { config.Mode = node.ModeProvide })
+	for peer, expected := range map[*node.Peer]bool{network.Peers[0]: true, providing: false} {
+		testnet.WaitUntil(t, testnet.Timeout, "the record states the reachability", func() bool {
+			saved, err := peer.Advertise(testnet.NewContext(t), topic, provider.Advertisement{})
+			return err == nil && saved.Record.Flags() != 0 && saved.Record.IsReachable() == expected
+		})
+	}
+}
