@@ -31,10 +31,12 @@ One bit therefore stays, in format 1 only, in `registration/version1.go`. So doe
 | Failing tests of N120, N160 and N161, and of A2's second restore, of 7 | 7 | 0 | 6 |
 | Lines of `reconcile.go`, `state.go`, `deferral.go` and `address.go` | 753 | 367 | |
 
-The pure machine takes 362 lines, so both packages shrank far less than the predicted 800: most of the provider is tickets, files and overlapping calls, and version 3 still needs its rules.
+The pure machine takes 362 lines, so both packages together went only from 4,561 to 4,499 lines, not down by the predicted 800. Most of the provider is tickets, files and overlapping calls, and version 3 still needs its rules.
 
 `TestHighestContentVersionWins` tries every order of the five versions. The simulation crashes providers and returns any earlier disk. `TestProviderFollowsReferenceModel` runs the whole node under both versions,
 and a variant restores any backup after a write that only the cohort knows of, and that can repeat earlier content.
+
+Dropping the stored flag for withdrawals under version 2 saved 16 lines, but lost them if version 3 arrived during a restart. It was restored.
 
 ## Costs
 

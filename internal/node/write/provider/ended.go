@@ -3,6 +3,7 @@ package provider
 import (
 	"context"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"time"
 
@@ -22,6 +23,8 @@ type withdrawalHistory struct {
 	KnownAt int64
 	// Topics holds the latest withdrawals, oldest first. It is replaced, never modified.
 	Topics []endedTopic
+	// NeedsReport is set while the directory can lack some of Topics.
+	NeedsReport bool
 }
 
 type endedTopic struct {
@@ -55,7 +58,7 @@ func (p *Provider) getHistory() withdrawalHistory {
 func (p *Provider) storeHistory() {
 	_ = p.historyLock.Acquire(context.Background(), 1) // cannot fail without a deadline
 	defer p.historyLock.Release(1)
-	if history := p.getHistory(); history.KnownAt != p.storedHistory.KnownAt || !slices.Equal(history.Topics, p.storedHistory.Topics) {
+	if history := p.getHistory(); !reflect.DeepEqual(history, p.storedHistory) {
 		if err := p.store.writeFile(p.store.getHistoryPath(), history); err != nil {
 			p.config.Logger.Debug("cannot store the time of a withdrawal", "error", err)
 			return
@@ -67,21 +70,34 @@ func (p *Provider) storeHistory() {
 // watchDirectory states the withdrawals again after a restart of the directory, or once it begins to remember them.
 // It spreads them over half of the longest lease, latest first.
 func (p *Provider) watchDirectory() {
-	for handledGeneration, needsReport := uint64(0), false; p.ctx.Err() == nil; {
-		changed, generation := p.config.Resolver.Changed(), p.findLatestBarrier()
-		needsReport = needsReport || generation > handledGeneration || p.lacksVersion(epoch.Version3)
-		if topics := p.getHistory().Topics; needsReport && !p.lacksVersion(epoch.Version3) {
-			handledGeneration, needsReport = generation, false
-			for _, ended := range slices.Backward(topics) {
-				if request.Sleep(p.ctx, rand.N(time.Duration(p.getParameters().MaxLease)*time.Millisecond/time.Duration(2*len(topics)))) == nil {
+	for handledGeneration := uint64(0); p.ctx.Err() == nil; {
+		changed := p.config.Resolver.Changed()
+		if generation := p.findLatestBarrier(); generation > handledGeneration || p.lacksVersion(epoch.Version3) {
+			handledGeneration = generation
+			p.setNeedsReport(true)
+		}
+		if history := p.getHistory(); history.NeedsReport && p.config.Resolver.GetLatestHeader() != nil && !p.lacksVersion(epoch.Version3) {
+			for _, ended := range slices.Backward(history.Topics) {
+				if request.Sleep(p.ctx, rand.N(time.Duration(p.getParameters().MaxLease)*time.Millisecond/time.Duration(2*len(history.Topics)))) == nil {
 					p.repeatRelease(ended)
 				}
 			}
+			p.setNeedsReport(p.ctx.Err() != nil || p.lacksVersion(epoch.Version3))
 		}
 		select {
 		case <-changed:
 		case <-p.ctx.Done():
 		}
+	}
+}
+
+func (p *Provider) setNeedsReport(needsReport bool) {
+	p.mutex.Lock()
+	isDirty := p.history.NeedsReport != needsReport && len(p.history.Topics) > 0
+	p.history.NeedsReport = needsReport
+	p.mutex.Unlock()
+	if isDirty {
+		p.storeHistory()
 	}
 }
 

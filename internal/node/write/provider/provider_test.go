@@ -263,6 +263,7 @@ func TestAdvertisementBeyondBandwidthBudgetIsRefusedUntilWithdrawal(t *testing.T
 
 // The authorities test only the address of a serving node.
 func TestOnlyADefaultAddressThatTheAuthoritiesReachIsReachable(t *testing.T) {
+	t.Parallel()
 	network := testnet.Start(t, testnet.Options{})
 	providing := network.AddPeer(func(config *node.Config) { config.Mode = node.ModeProvide })
 	for peer, expected := range map[*node.Peer]bool{network.Peers[0]: true, providing: false} {
