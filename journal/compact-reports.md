@@ -14,20 +14,21 @@ and 0.2% datagram loss without repair. Every cohort is replaced every 5 minutes,
 is over 6.6 s old, which leaves 1.4 s for the replicas.
 
 Signatures are stubbed and their CPU time is charged, because a slot would otherwise take 10 CPU-seconds. **The shard cohorts' own rounds and the 1.4 s are modeled**, and root members carry no other traffic.
+Copies of a proposal that arrive before the first is verified are charged again, which overstates the CPU time.
 
 ```sh
-MANIFEST_RUN_COUNT=4 MANIFEST_FIRST_SEED=200 go test -tags long -v -run RarelyStale ./internal/protocol/cohort/manifest   # 1,040 slots per run
+MANIFEST_RUN_COUNT=4 MANIFEST_FIRST_SEED=300 go test -tags long -v -run RarelyStale ./internal/protocol/cohort/manifest   # 1,040 slots per run
 ```
 
 ## Result
 
 | Shards (cohorts) | Version 3: proposal; stale | Version 4: proposal; stale | Age at a member: p50; p99; max | Slots of version 3; 4 |
 |---|---|---|---|---|
-| 64 (64) | 23 kB; 1.5% | 8.5 kB; 0 | 2.9; 4.3; 5.7 s | 832; 8,320 |
-| 130 (72) | 34 kB; 7.1% | 14 kB; 0 | 3.0; 4.4; 5.6 s | 832; 8,320 |
-| 256 (86) | 92 kB; 76% | 23 kB; 0.004% | 3.3; 4.9; 7.2 s | 832; 12,480 |
+| 64 (64) | 23 kB; 1.5% | 8.5 kB; 0 | 2.8; 4.1; 5.4 s | 832; 4,160 |
+| 130 (72) | 34 kB; 7.1% | 14 kB; 0 | 3.0; 4.3; 6.4 s | 832; 4,160 |
+| 256 (86) | 92 kB; 76% | 23 kB; 0 | 3.3; 4.7; 6.5 s | 832; 12,480 |
 
-The seeds of version 4, from 200, were not used for tuning, and its ages are those of the worst batch. The figure at 256 shards rests on two of its three batches (0.0096, 0 and 0.0016%), so its margin is small.
+The seeds of version 4, from 300, were not used for tuning. The ages at 256 shards are the worst of three batches. The highest ones are close to the limit of 6.6 s, so longer runs will not stay at 0.
 
 Each change alone, at 256 shards, over 832 slots. The base has the rules of version 3 and the new checkpoint. Such short runs resolve only large differences.
 
@@ -58,6 +59,9 @@ Giving the leaves of split topics their own first key bit would have made every 
 
 **Overtake slow coordinators.** Our first run, of 1,664 slots, passed with 0.004%. A run of 12,480 slots then showed 0.036%. Nearly every trace had two or three coordinators with 2 Mbit/s in a row, whose turns take 2 to 3 s,
 and faster backups waiting for each. Coordinators now time each other's turns. That needs no claim about an uplink, and also covers liars that abandon their proposals. One whose own turn was slow waits for all, or a slow cohort would get 12 proposals per slot.
+
+**Wait only for the own slot.** After that change, 12,480 slots gave 0.004%, but the long test's 2,080 gave 0.012%. Its stale periods followed the start of a root cohort, which has no ratings yet and decompresses keys.
+There, backups waited for the previous slot's proposals until their own slot had ended without any. They now ignore those, which took two batches of 4,160 slots from 0.006 and 0.010% to 0.
 
 **The format is not enforced.** A check that a checkpoint has the format of its cohort's version adds nothing, because every quorum has an honest signer, who signs only that format.
 
