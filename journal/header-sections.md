@@ -60,6 +60,7 @@ header alone would have cost most of them a round trip and the whole header. Aut
 |---|---|---|---|---|
 | 16 | 54.7; 50.8 | 212; 206 | 266; 243 | 513; 427 |
 | 72 | 52.5; 37.8 | 224; 217 | 291; 264 | 515; 554 |
+| 72, again with 2,000 seekers | 56.8; 36.6 | 223; 212 | 275; 255 | 358; 331 |
 | 256 | 94.3; 40.2 | 249; 215 | 363; 259 | 675; 480 |
 
 ## A seeker's memory
