@@ -26,7 +26,7 @@ func TestReplicaOfOneStripeFitsItsMemoryBudget(t *testing.T) {
 	const recordCount, maxByteCount = 80_000, 64_000_000
 	synctest.Test(t, func(t *testing.T) {
 		network := readnet.StartTopics(t, readnet.TopicOptions{
-			ProviderCounts: []int{recordCount}, Depth: 3, PeerCount: 40, CohortCount: 2, CohortSize: 20, PoolSize: 1,
+			ProviderCounts: []int{recordCount}, Depth: 3, PeerCount: 40, CohortCount: 2, CohortSize: 20, PoolSize: 1, MaxListLength: 1,
 			IsLiar: func(int) bool { return false }, ProtocolVersion: epoch.Version4, Links: &readnet.Links{RoundTrips: [][]time.Duration{{20 * time.Millisecond}}},
 		})
 		replica := follower.Start(follower.Config{Client: network.NewSeeker().Fetcher(), Topic: network.Topics[0]})

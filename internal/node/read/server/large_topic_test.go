@@ -20,7 +20,7 @@ type sampleCost struct{ byteCount, datagramCount int }
 // distance a seeker asks three of them for the snapshot.
 func startLargeTopic(t *testing.T, providerCount, depth int) *readnet.TopicNetwork {
 	network := readnet.StartTopics(t, readnet.TopicOptions{
-		ProviderCounts: []int{providerCount}, Depth: depth, PeerCount: 200, CohortCount: 4, CohortSize: 160, PoolSize: 8,
+		ProviderCounts: []int{providerCount}, Depth: depth, PeerCount: 200, CohortCount: 4, CohortSize: 160, PoolSize: 8, MaxListLength: 8,
 		IsLiar: func(int) bool { return false }, ProtocolVersion: epoch.Version4,
 		Links: &readnet.Links{RoundTrips: [][]time.Duration{{80 * time.Millisecond}}, Loss: 0.002},
 	})

@@ -64,7 +64,7 @@ func (n *Network) startAuthorities() {
 			GetProfile: func(prefix []byte) transport.RequestProfile { return selectMux(prefix).GetProfile(prefix) },
 			Handler: func(ctx context.Context, from netip.AddrPort, request []byte) []byte {
 				response := selectMux(request).Serve(ctx, from, request)
-				if rewrite := n.authorities.rewrite.Load(); rewrite != nil {
+				if rewrite := n.authorities.rewrite.Load(); rewrite != nil && *rewrite != nil {
 					return (*rewrite)(index, request, response)
 				}
 				return response

@@ -1,6 +1,7 @@
 package readnet
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -36,6 +37,8 @@ type TopicOptions struct {
 	Depth          int
 	// Each cohort draws CohortSize members and PoolSize pool peers from PeerCount peers.
 	PeerCount, CohortCount, CohortSize, PoolSize int
+	// MaxListLength, unless it is 0, truncates each replica list, and so bounds the copies of a large topic.
+	MaxListLength int
 	// IsLiar reports whether the peer at peerIndex belongs to TopicNetwork.Coalition. It is called once per peer, in order.
 	IsLiar func(peerIndex int) bool
 	// HidesManifests certifies one more state between any two rounds, whose certificate only the liars receive.
@@ -172,6 +175,9 @@ func (n *TopicNetwork) announceHeader(header *epoch.Header) {
 	var lists fixture.Lists
 	if header.HasVersion4() {
 		lists = n.drawLists(0, n.countEpochs(header.Generation), header.Layout.ListSplitTopics())
+		for id, list := range lists {
+			lists[id] = list[:min(len(list), cmp.Or(n.topicOptions.MaxListLength, len(list)))]
+		}
 		n.commitLists(header, lists)
 	}
 	signed := n.signHeader(header)
