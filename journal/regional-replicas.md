@@ -29,11 +29,13 @@ Each cell has p50 / p99 in ms, with the usual liars and then with all liars with
 | Pools (0ebe22f) | 96 / 187; 96 / 196 | 38.6, 45 | 212 / 373; 213 / 407 | 51.4, 108 |
 | Lists, proven pages, and a pin that leaves with the probes | 97 / 148; 97 / 186 | 38.5, 46 | 194 / 347; 202 / 399 | 56.0, 75 |
 | Any two of three other replicas confirm a version | 95 / 155 | 29.8, 39 | 192 / 336 | 45.6, 66 |
-| A region's centre stands in until its first survey | RETURNING | 190 / 287; 194 / 313 | 46.8, 66 |
+| A region's centre stands in until its first survey | 95 / 150; 95 / 176 | 29.8, 39 | 190 / 287; 194 / 313 | 46.8, 66 |
 | Limit | 91 / 132 | | 186 / 243 | |
 
-The mean wait for probes and ballots fell from 37 to 1 ms in a first lookup, and from 4 to 2 ms in a later one. Most of the former was not on the critical path: the wait for the second authority rose from 4 to 26 ms.
+The mean wait for probes and ballots fell from 37 to 1 ms in a first lookup, and from 4 to 2 or 3 ms in a later one. Most of the former was not on the critical path: the wait for the second authority rose from 4 to 26 ms.
 Half of the slowest first lookups of the third row started in the 2 s before the authorities' first survey, which is what a crowd of new seekers would have met.
+
+A returning lookup takes 3.4 calls, and a first one 7.2. On the four regions of `regions.json`, with 600 seekers, returning ones went from 42 / 106 to 42 / 92 ms.
 
 The slowest returning lookups now repeat their fetch, which costs one regional round trip. Only racing two fetches would remove that, for 25 kB more.
 
@@ -45,7 +47,8 @@ The slowest returning lookups now repeat their fetch, which costs one regional r
 |---|---|---|---|---|---|
 | Pools | 3 | 211 | 95 | infinite; 2,032 | 28; 174 |
 | Lists | 132 | 1,041 | 386 | infinite; 2,640 | 22; 144 |
-| Lists, a reserve of 3 instead of 1.75, and no rounding before it | 2 | 3 | 0 | 464; 296 | 38; SURGE |
+| Lists, a reserve of 3 instead of 1.75, and no rounding before it | 2 | 3 | 0 | 464; 296 | 38; not recorded |
+| The same with the compact formats | 0 | 0 | 0 | 528; 256 | 38; 165 |
 
 **Lists alone made the surge worse.** Five small estimates have wider confidence bounds than one, each was rounded down twice, and a seeker no longer knew the idle servers of other regions.
 The gain comes from the reserve, not from faster starts: 30,000 records still take 5 to 10 s. Its price at 3,000 lookups/s is, by calculation, 1,600 replicas instead of 940. A jump of more than six times is still partly refused.
@@ -73,7 +76,20 @@ The gain from slow hosts that decline was not measured. A host learns its uplink
 
 ## Real processes
 
-REAL
+`five-regions.json` with 600 peers, 40 seats, 400 providers in 16 shards, 65 lookups/s and 70 s, on four cores of a shared machine with under 0.1% steal time. The builds alternated for the first two runs.
+The new one has all changes of version 4 up to that day, and its last two runs logged each replica's versions. Every run completed all lookups.
+
+| ms | 0ebe22f | Lists |
+|---|---|---|
+| Hot topic, p50 | 103, 103 | 101, 100, 98, 99 |
+| Hot topic, p99 | 155, 153 | **175, 211**, 146, 145 |
+| First-time, p50 | 217, 219 | 199, 201, 203, 199 |
+| First-time, p99, of 670 lookups | 350, 343 | 361, 391, 343, 333 |
+
+The new build ran 160 replicas. Its median has won back 2 to 5 ms, and the first lookups' p99 shows no gain at this size.
+
+**In the two bold runs, the replicas of all regions disagreed on versions for 1 and 6 s,** so lookups needed further ballots. Neither logged run had such an interval, and we did not find the cause.
+The suspect is two certified manifests in one slot, of which a replica loads only one. In a usual slot, 90% of the replicas had the version 0.2 to 1.0 s after the first, against a settling delay of 0.6 s.
 
 ## Not built
 

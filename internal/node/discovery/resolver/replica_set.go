@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	// A split topic has minBaseCount to MaxBaseCount replicas in a region without any load. With 20% liars,
-	// all of minBaseCount lie with probability 3e-6.
+	// With 20% liars, all of minBaseCount replicas lie with probability 3e-6.
 	minBaseCount = 8
+	// MaxBaseCount bounds the replicas of a split topic in a region without any load.
 	MaxBaseCount = 16
 	// Few regions have more, up to minTotalBaseCount together.
 	minTotalBaseCount = 4 * replicasPerShard
