@@ -7,13 +7,9 @@ import (
 	"net/netip"
 	"time"
 
-	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/node/discovery/address"
 	"example.com/cohortnet/internal/node/discovery/enrollment"
 )
-
-// suspensionThreshold is the gap in wall time that shows that the machine was suspended.
-const suspensionThreshold = 30 * time.Second
 
 func (p *Peer) startAdmission() (err error) {
 	config := &p.config
@@ -63,27 +59,6 @@ func (p *Peer) getPublicAddress() netip.AddrPort {
 	}
 	observed := p.addressTracker.GetAddress()
 	return netip.AddrPortFrom(observed.Addr(), cmp.Or(p.admission.GetPublicPort(), observed.Port()))
-}
-
-// maintainAdmission makes the peer check in early after a suspension or an address change, until ctx ends.
-func (p *Peer) maintainAdmission(ctx context.Context) {
-	for wallTime := p.config.Now().Round(0); request.Sleep(ctx, address.CheckInterval) == nil; {
-		previous := wallTime
-		wallTime = p.config.Now().Round(0)
-		if wallTime.Sub(previous) > suspensionThreshold {
-			p.admission.TriggerCheckIn()
-		}
-		// A serving peer finds its replica slots by its address, also after a restart without authorities.
-		lacksAddress := p.config.Mode == ModeServe && !p.getPublicAddress().IsValid()
-		if p.config.PublicAddress.IsValid() || !lacksAddress && !p.provider.UsesPublicAddress() || p.countRelays() > 0 {
-			continue
-		}
-		if err := p.addressTracker.CheckAddress(ctx); err != nil {
-			p.config.Logger.Debug("cannot check the external address", "error", err)
-		} else if lacksAddress {
-			p.wakeRoles()
-		}
-	}
 }
 
 func (p *Peer) describeAdmission(status *Status) {

@@ -69,6 +69,7 @@ type Peer struct {
 	admission      *enrollment.Client
 	addressTracker *address.Tracker
 	provider       *provider.Provider
+	advertised     chan struct{}
 
 	// Set in ModeServe.
 	member        *member.Service
@@ -82,7 +83,7 @@ var GetPeer func(publicNode any) *Peer
 
 // New starts a peer. It returns at once: the peer joins in the background and retries until Close.
 func New(config Config) (*Peer, error) {
-	p := &Peer{config: config}
+	p := &Peer{config: config, advertised: make(chan struct{}, 1)}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.closeOnce = sync.OnceValue(p.stopParts)
 	if err := p.startParts(); err != nil {
@@ -134,6 +135,7 @@ func (p *Peer) Advertise(ctx context.Context, topic string, advertisement provid
 	if p.provider == nil {
 		return nil, ErrSeekOnly
 	}
+	p.reportAdvertisement()
 	return p.provider.Advertise(ctx, topic, advertisement)
 }
 

@@ -45,7 +45,7 @@ func (p *Peer) startParts() error {
 	p.tasks.Go(func() { p.followHeaders(p.ctx) })
 	if p.config.Mode != ModeSeek {
 		p.tasks.Go(func() { p.admission.Run(p.ctx) })
-		p.tasks.Go(func() { p.maintainAdmission(p.ctx) })
+		p.tasks.Go(func() { p.watchConditions(p.ctx) })
 		p.tasks.Go(func() { p.resolver.Run(p.ctx) })
 	}
 	if p.config.Mode == ModeServe {

@@ -1,0 +1,33 @@
+package provider
+
+import "time"
+
+// An idle worker runs idlePollCount times per lease, for the age of its ticket and for bans.
+const idlePollCount = 16
+
+// getPollInterval returns the longest time for which the worker may sleep. It requires the provider's mutex.
+func (w *worker) getPollInterval() time.Duration {
+	saved := w.state.saved
+	isSettled := w.progress.IsConfirmed && saved.isAdvertisement() && w.applied == saved && len(w.state.operations)+len(w.finishing) == 0
+	hasFailure := w.disk.err != nil || w.ticketTask.err != nil || w.needsChangeReport()
+	if !isSettled || hasFailure || saved.usesPublicAddress() {
+		return pollInterval
+	}
+	return max(saved.Advertisement.Lease/idlePollCount, pollInterval)
+}
+
+// WakeWorkers makes each registration read the clock again. Call it after a clock step or a suspension.
+func (p *Provider) WakeWorkers() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, w := range p.workers {
+		w.wake()
+	}
+}
+
+// HasRegistrations reports whether any topic is advertised or being withdrawn.
+func (p *Provider) HasRegistrations() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.workers) > 0
+}
