@@ -188,7 +188,7 @@ func (w *worker) advanceCore(now int64) (out registration.Output, delay time.Dur
 			w.recordSignature(signed)
 		}
 		w.progress = w.core.Status()
-		delay = time.Duration(min(out.Deadline-now, pollInterval.Milliseconds())) * time.Millisecond
+		delay = time.Duration(min(out.Deadline-now, w.getPollInterval().Milliseconds())) * time.Millisecond
 	} else if w.applied.isAdvertisement() {
 		w.resetCore()
 	}
