@@ -99,20 +99,25 @@ func (t *sharedTimer) flushOverdueQueues() {
 	}
 }
 
+// flushDueQueues takes one queue at a time, so that a preempted caller delays no other.
 func (t *sharedTimer) flushDueQueues() {
-	for _, queue := range t.takeDueQueues() {
+	for queue := t.takeDueQueue(); queue != nil; queue = t.takeDueQueue() {
 		queue.flushDueBatches()
 	}
 }
 
-func (t *sharedTimer) takeDueQueues() (queues []*delayQueue) {
+// takeDueQueue returns nil if none is due.
+func (t *sharedTimer) takeDueQueue() *delayQueue {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	dueCount := 0
-	for now := time.Since(t.origin); dueCount < len(t.ticks) && t.ticks[dueCount].dueAt <= now; dueCount++ {
-		queues = append(queues, t.ticks[dueCount].queues...)
+	if !t.isOverdue(0) {
+		return nil
 	}
-	t.ticks = slices.Delete(t.ticks, 0, dueCount)
-	t.updateDeadline()
-	return queues
+	first := &t.ticks[0]
+	queue := first.queues[0]
+	if first.queues = first.queues[1:]; len(first.queues) == 0 {
+		t.ticks = slices.Delete(t.ticks, 0, 1)
+		t.updateDeadline()
+	}
+	return queue
 }
