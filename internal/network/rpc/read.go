@@ -10,19 +10,19 @@ import (
 
 // Read methods, which members and replicas answer alike.
 var (
-	Pin         = Method[message.PinRequest, message.PinResponse]{Kind: 1, Name: "pin", MaxRequestLength: 16 << 10, Class: transport.ClassLookup}
-	ProbeServer = Method[message.ServerProbe, message.Capacity]{Kind: 6, Name: "probe-server", MaxRequestLength: 64, Class: transport.ClassLookup, Cost: 30 * time.Microsecond}
-	FetchRanks  = Method[message.FetchRanksRequest, message.FetchRanksResponse]{Kind: 2, Name: "fetch-ranks", MaxRequestLength: 48 << 10, Class: transport.ClassRecords, Cost: 300 * time.Microsecond}
-	FetchKey    = Method[message.FetchKeyRequest, message.FetchKeyResponse]{Kind: 3, Name: "fetch-key", MaxRequestLength: 160, Class: transport.ClassRecords}
+	Pin         = Method[message.PinRequest, message.PinResponse]{Kind: 1, Name: "pin", MaxRequestLength: 16 << 10, Class: transport.ClassLookup, IsShort: true}
+	ProbeServer = Method[message.ServerProbe, message.Capacity]{Kind: 6, Name: "probe-server", MaxRequestLength: 64, Class: transport.ClassLookup, Cost: 30 * time.Microsecond, IsShort: true}
+	FetchRanks  = Method[message.FetchRanksRequest, message.FetchRanksResponse]{Kind: 2, Name: "fetch-ranks", MaxRequestLength: 48 << 10, Class: transport.ClassRecords, Cost: 300 * time.Microsecond, IsShort: true}
+	FetchKey    = Method[message.FetchKeyRequest, message.FetchKeyResponse]{Kind: 3, Name: "fetch-key", MaxRequestLength: 160, Class: transport.ClassRecords, IsShort: true}
 	FetchTag    = Method[message.FetchTagRequest, message.FetchTagResponse]{Kind: 15, Name: "fetch-tag", MaxRequestLength: 4 << 10, Class: transport.ClassRecords, Cost: 100 * time.Microsecond}
 	// FetchShardTree requires epoch.Version4.
 	FetchShardTree = Method[message.FetchShardTreeRequest, message.FetchShardTreeResponse]{Kind: 155, Name: "fetch-shard-tree", MaxRequestLength: 128, MaxResponseLength: 20 << 10, Class: transport.ClassRecords}
 	// ListVersions is ProbeServer with the server's versions. It requires epoch.Version4.
-	ListVersions = Method[message.ServerProbe, message.VersionList]{Kind: 110, Name: "list-versions", MaxRequestLength: 64, MaxResponseLength: 1 << 10, Class: transport.ClassLookup, Cost: 30 * time.Microsecond}
+	ListVersions = Method[message.ServerProbe, message.VersionList]{Kind: 110, Name: "list-versions", MaxRequestLength: 64, MaxResponseLength: 1 << 10, Class: transport.ClassLookup, Cost: 30 * time.Microsecond, IsShort: true}
 
 	// Poll is Pin for a follower. It returns the latest snapshot instead of one that all replicas hold.
-	Poll            = Method[message.PinRequest, message.PinResponse]{Kind: 7, Name: "poll", MaxRequestLength: 1 << 10, Class: transport.ClassReplication}
-	FetchShardDelta = Method[message.FetchShardDeltaRequest, message.FetchShardDeltaResponse]{Kind: 4, Name: "fetch-shard-delta", MaxRequestLength: 4 << 10, Class: transport.ClassReplication}
+	Poll            = Method[message.PinRequest, message.PinResponse]{Kind: 7, Name: "poll", MaxRequestLength: 1 << 10, Class: transport.ClassReplication, IsShort: true}
+	FetchShardDelta = Method[message.FetchShardDeltaRequest, message.FetchShardDeltaResponse]{Kind: 4, Name: "fetch-shard-delta", MaxRequestLength: 4 << 10, Class: transport.ClassReplication, IsShort: true}
 	FetchBundle     = Method[message.BundleRequest, message.BundleResponse]{Kind: 8, Name: "fetch-bundle", MaxRequestLength: 16 << 10, Class: transport.ClassReplication, Cost: 500 * time.Microsecond}
 	// ProveKey is for a restarted provider, and only members answer it.
 	ProveKey = Method[message.ProveKeyRequest, message.ProveKeyResponse]{Kind: 9, Name: "prove-key", MaxRequestLength: 128, Class: transport.ClassReplication}
