@@ -3,7 +3,7 @@
 ## Problem
 
 `five-regions.json` cost 18 to 19 ms of CPU time per lookup, against a calculated floor of about 4. The target was half of that, and 0.05 cores
-for 1,000 idle peers. **The changes below gain about 5%, and at most 12%.** They remove a quarter of the thread wakeups, but signatures are half of the cost.
+for 1,000 idle peers. **The changes below gain about 5%, and at most 12%.** They remove 22% of the thread sleeps, but signatures are 44% of the cost.
 
 ## Counts at 0ebe22f
 
