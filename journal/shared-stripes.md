@@ -82,4 +82,5 @@ We deleted the neighbor lists for their results at 8,000 peers. Only a run at fu
 
 - No run has combined the large stripe with 10,000 lookups/s. Its updates take a parent 1.5 to 3 Mbit/s. A third of them are topic IDs and roots, which a child could derive.
 - A hidden certificate costs a detour to a member, until the seeker has dropped that server. [Confirmation](version-confirmation.md) would prevent it, for two more calls in every lookup.
-- Below one lookup per second and region there are no servers, and seekers probe the members again after a rotation. So do first lookups.
+- **A quiet network is slower than with neighbor lists.** Below a few lookups per second and region there are no servers, and seekers probe the members again after a rotation, as first lookups do.
+  With 600 real peers and 5 small-topic lookups/s in all, the p99 was 257 to 458 ms instead of 146 to 149. A lower threshold would cost each region about 50 pairings per second at 16 cohorts.
