@@ -1,6 +1,10 @@
 package provider
 
-import "time"
+import (
+	"time"
+
+	"example.com/cohortnet/internal/protocol/registration"
+)
 
 // An idle worker runs idlePollCount times per lease, for the age of its ticket and for bans.
 const idlePollCount = 16
@@ -10,7 +14,7 @@ func (w *worker) getPollInterval() time.Duration {
 	saved := w.state.saved
 	isSettled := w.progress.IsConfirmed && saved.isAdvertisement() && w.applied == saved && len(w.state.operations)+len(w.finishing) == 0
 	hasFailure := w.disk.err != nil || w.ticketTask.err != nil || w.needsChangeReport()
-	if !isSettled || hasFailure || saved.usesPublicAddress() {
+	if !isSettled || hasFailure || w.state.State() != registration.StateCurrent || saved.usesPublicAddress() {
 		return pollInterval
 	}
 	return max(saved.Advertisement.Lease/idlePollCount, pollInterval)
