@@ -33,11 +33,11 @@ type Claim struct {
 	// Topic, if not nil, also asks for a ticket with UnitCount units. With 0 units it releases the topic's slot.
 	Topic     *record.TopicID
 	UnitCount uint8
-	Versions  epoch.VersionRange
+	// HasLongLease asks for a ticket with a MinLease. extendedBatch encodes it. It takes the padding after UnitCount; see version3Batch.
+	HasLongLease bool `cbor:"-"`
+	Versions     epoch.VersionRange
 	// WithdrawnAt is that of the message.TicketRequest. datedBatch encodes it.
 	WithdrawnAt int64 `cbor:"-"`
-	// HasLongLease asks for a ticket with a MinLease. extendedBatch encodes it.
-	HasLongLease bool `cbor:"-"`
 }
 
 // IsRelease reports whether c releases a topic slot.

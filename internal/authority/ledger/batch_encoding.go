@@ -10,9 +10,9 @@ import (
 )
 
 // datedBatch is the encoding, under epoch.Version3, of a batch in which a claim has WithdrawnAt.
-type datedBatch struct {
+type datedBatch[Undated any] struct {
 	_     struct{} `cbor:",toarray"`
-	Batch Batch
+	Batch Undated
 	// WithdrawalTimes holds the WithdrawnAt of each claim.
 	WithdrawalTimes []int64
 }
@@ -65,7 +65,7 @@ func (l *Ledger) encodeBatch(batch *Batch) []byte {
 			Batch: *batch, WithdrawalTimes: withdrawalTimes, RoundTrips: collectField(batch.Presence, getRoundTrip), LongLeases: collectField(batch.Claims, getHasLongLease),
 		})
 	case l.Policy().HasVersion3() && withdrawalTimes != nil:
-		return codec.Encode(datedBatch{Batch: *batch, WithdrawalTimes: withdrawalTimes})
+		return codec.Encode(datedBatch[Batch]{Batch: *batch, WithdrawalTimes: withdrawalTimes})
 	default:
 		return codec.Encode(batch)
 	}
@@ -73,23 +73,12 @@ func (l *Ledger) encodeBatch(batch *Batch) []byte {
 
 // decodeBatch also accepts the encodings of earlier versions, because a batch can be in flight while a version activates.
 func (l *Ledger) decodeBatch(encoded []byte, batch *Batch) error {
+	if !l.Policy().HasVersion4() || codec.IsArray(encoded) {
+		return decodeVersion3Batch(encoded, l.Policy().HasVersion3() && len(encoded) > 0 && encoded[0] == datedBatchHead, batch)
+	}
 	var extended extendedBatch
-	switch {
-	case l.Policy().HasVersion4() && !codec.IsArray(encoded):
-		if err := codec.Decode(encoded, &extended); err != nil {
-			return err
-		}
-	case l.Policy().HasVersion3() && len(encoded) > 0 && encoded[0] == datedBatchHead:
-		var dated datedBatch
-		if err := codec.Decode(encoded, &dated); err != nil {
-			return err
-		}
-		if len(dated.WithdrawalTimes) != len(dated.Batch.Claims) {
-			return fmt.Errorf("%w: withdrawalTimeCount=%d, claimCount=%d", codec.ErrMalformed, len(dated.WithdrawalTimes), len(dated.Batch.Claims))
-		}
-		extended = extendedBatch{Batch: dated.Batch, WithdrawalTimes: dated.WithdrawalTimes}
-	default:
-		return codec.Decode(encoded, batch)
+	if err := codec.Decode(encoded, &extended); err != nil {
+		return err
 	}
 	*batch = extended.Batch
 	return errors.Join(

@@ -116,6 +116,11 @@ func FuzzBatch(f *testing.F) {
 	_, successor := newTestAuthority(9)
 	c.signers[0].AddBallot(c.Ledger, &batch, []Proposal{{Action: ActionReplace, Key: c.Authorities()[1].Key, Successor: successor}, {Action: ActionBan, Key: newClaim(0).Key}}, c.now)
 	addSeed(&batch)
+	signed := c.Headers()[0]
+	signed.Header.Layout = epoch.Layout{CohortCount: 2, Splits: []epoch.ShardID{epoch.GetRootShard(getTestTopic())}, ChildOwners: make([][4]uint8, 1)}
+	signed.Header.TopicStripes = []epoch.StripeSet{{Topic: getTestTopic()}}
+	batch.Import, batch.Claims[0].HasLongLease, batch.Presence[0].RoundTrip = &History{Headers: []epoch.SignedHeader{signed}}, true, 9
+	f.Add(uint8(len(states)-1), c.encodeBatch(&batch))
 
 	f.Fuzz(func(t *testing.T, stateIndex uint8, encodedBatch []byte) {
 		l, err := Decode(c.genesis, states[int(stateIndex)%len(states)])
@@ -127,5 +132,8 @@ func FuzzBatch(f *testing.F) {
 		expectEqual(t, "member, roster and replacement counts", getCounts(), expected)
 		_, err = Decode(c.genesis, l.Encode())
 		requireSuccess(t, err)
+		copied, err := l.CopyState().Encode()
+		requireSuccess(t, err)
+		expectEqual(t, "a StateCopy encodes the state", bytes.Equal(copied, l.Encode()), true)
 	})
 }

@@ -70,7 +70,7 @@ func TestVersion2KeepsItsBatchFormat(t *testing.T) {
 	c := newChainOfVersion(t, epoch.MinProtocolVersion, 4, nil)
 	batch := Batch{Claims: []Claim{newWithdrawalClaim(5)}}
 	expectEqual(t, "encoding", string(c.encodeBatch(&batch)), string(codec.Encode(Batch{Claims: []Claim{newWithdrawalClaim(0)}})))
-	if c.decodeBatch(codec.Encode(datedBatch{Batch: batch, WithdrawalTimes: []int64{5}}), new(Batch)) == nil {
+	if c.decodeBatch(codec.Encode(datedBatch[Batch]{Batch: batch, WithdrawalTimes: []int64{5}}), new(Batch)) == nil {
 		t.Error("a ledger of version 2 has decoded a dated batch")
 	}
 	expectEqual(t, "outcome", c.submitClaim(batch.Claims[0]), message.OutcomeGranted)
