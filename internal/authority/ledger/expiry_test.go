@@ -11,7 +11,11 @@ func TestNoCohortExpiresBeforeAnEarlierOneAfterHeaderLifetimeIsLowered(t *testin
 	t.Parallel()
 	const loweredLifetime = 600_000
 	for _, returnsToVersion2 := range []bool{false, true} {
-		c := newChain(t, func(p *epoch.Parameters) { p.EpochDuration = loweredLifetime / 2 })
+		version := epoch.ProtocolVersion
+		if returnsToVersion2 {
+			version = epoch.Version3
+		}
+		c := newChainOfVersion(t, version, testAuthorityCount, func(p *epoch.Parameters) { p.EpochDuration = loweredLifetime / 2 })
 		first := c.startNetwork(8)
 		c.enact(newAssignment("header_lifetime_ms", "600000"))
 		if returnsToVersion2 {

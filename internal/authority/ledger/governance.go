@@ -86,7 +86,7 @@ func (l *Ledger) CheckProposal(proposal *Proposal) error {
 	if err := l.Policy().CheckProposal(proposal); err != nil || proposal.Action != ActionSet {
 		return cmp.Or(err, l.checkPendingRestart(proposal))
 	}
-	return l.checkRemainingRoster(l.previewAssignment(proposal), l.Policy().HasVersion3())
+	return cmp.Or(l.Policy().CheckVersionReturn(proposal), l.checkRemainingRoster(l.previewAssignment(proposal), l.Policy().HasVersion3()))
 }
 
 // CheckVote returns why an authority must not vote for proposal now, or nil. It adds to CheckProposal the
@@ -100,7 +100,7 @@ func (l *Ledger) CheckVote(proposal *Proposal) error {
 		return fmt.Errorf("%w: %.80q does not have the canonical spelling", codec.ErrMalformed, proposal)
 	}
 	changed := l.previewAssignment(proposal)
-	return cmp.Or(l.Policy().CheckVersionReturn(proposal), l.checkRemainingRoster(changed, true), l.checkHeaderLifetime(changed), l.CheckAuthorityVersions(changed.ProtocolVersion))
+	return cmp.Or(l.checkRemainingRoster(changed, true), l.checkHeaderLifetime(changed), l.CheckAuthorityVersions(changed.ProtocolVersion))
 }
 
 // previewAssignment returns the policy after the valid ActionSet proposal.

@@ -198,7 +198,7 @@ func findInheritedList(previous *epoch.Header, id epoch.ListID) epoch.ListInfo {
 	return previous.GetListInfo(id)
 }
 
-// removeObsoleteLists follows the publication of a header. After a return to version 3 it leaves no trace of version 4 in the state.
+// removeObsoleteLists follows the publication of a header.
 func (l *Ledger) removeObsoleteLists() {
 	s, isListed := &l.state, make(map[merkle.Hash]bool)
 	for _, signed := range l.listRecentHeaders() {
@@ -208,9 +208,6 @@ func (l *Ledger) removeObsoleteLists() {
 	}
 	if s.Lists != nil {
 		maps.DeleteFunc(s.Lists.Addresses, func(root merkle.Hash, _ epoch.AddressList) bool { return !isListed[root] })
-	}
-	if !l.Policy().HasVersion4() && len(isListed) == 0 {
-		s.Lists, s.Measurements = nil, nil
 	}
 }
 

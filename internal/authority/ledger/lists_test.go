@@ -166,20 +166,12 @@ func TestOneAuthorityCausesNoDrawOfLists(t *testing.T) {
 func TestListsExistOnlyUnderVersion4(t *testing.T) {
 	t.Parallel()
 	c := newListChain(t, epoch.Version3, 50)
-	expectNoTrace := func(phase string) {
-		header := c.GetLatestHeader()
-		expectEqual(t, "state of version 4 "+phase, c.state.Lists != nil || c.state.Measurements != nil || header.Regions != nil || header.SharedStripes != nil, false)
-	}
-	expectNoTrace("before the activation")
+	header := c.GetLatestHeader()
+	expectEqual(t, "state of version 4 before the activation", c.state.Lists != nil || c.state.Measurements != nil || header.Regions != nil || header.SharedStripes != nil, false)
 	c.enact(newVersionProposal(ActionSet, epoch.Version4))
 	c.addLocatedHosts(0, 50)
 	c.commitFor(2 * minListInterval)
 	c.expectRegionalLists(5, 10)
-	c.enact(newVersionProposal(ActionSet, epoch.Version3))
-	c.commitUntilEpoch()
-	c.advanceTime(130_000)
-	c.commitUntilHeader()
-	expectNoTrace("after the return")
 }
 
 func TestStripeDepthFollowsTheRecordCount(t *testing.T) {

@@ -79,20 +79,13 @@ func (l *Ledger) grantLease(slot topicSlot, claim *Claim) slotUnits {
 	return 0
 }
 
-// updateLeases halves the units of key's slots whose short tickets have expired. After a return to version 3 it restores all units.
+// updateLeases halves the units of key's slots whose short tickets have expired.
 func (l *Ledger) updateLeases(key record.PublicKey, m *member) {
 	for index, slot := range m.Slots {
-		switch {
-		case !l.hasLongLease(key, slot):
-			continue
-		case !l.Policy().HasVersion4():
-			slot.Units &^= halfUnitsFlag
-		case !slot.Units.countsHalf() && l.state.ShortTickets[newSlotKey(key, slot.Topic)] <= l.state.Time:
+		if !slot.Units.countsHalf() && l.hasLongLease(key, slot) && l.state.ShortTickets[newSlotKey(key, slot.Topic)] <= l.state.Time {
+			delete(l.state.ShortTickets, newSlotKey(key, slot.Topic))
 			slot.Units |= halfUnitsFlag
-		default:
-			continue
+			l.setSlot(key, m, index, slot)
 		}
-		delete(l.state.ShortTickets, newSlotKey(key, slot.Topic))
-		l.setSlot(key, m, index, slot)
 	}
 }

@@ -59,9 +59,6 @@ func TestLongLeasesCountHalfOnlyUnderVersion4(t *testing.T) {
 	c.expectLease("while cohorts of version 3 run", newLongClaim(101, 2), 0, 4)
 	c.commitFor(2 * minGenerationDuration)
 	c.expectLease("under version 4", newLongClaim(102, 2), epoch.LongLease, 5)
-	c.enact(newVersionProposal(ActionSet, epoch.Version3))
-	c.commitFor(sweepInterval)
-	c.expectLease("after a return to version 3", newLongClaim(102, 2), 0, 6)
 }
 
 func TestShorterLeasesCannotOverfillACohort(t *testing.T) {

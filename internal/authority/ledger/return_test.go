@@ -17,3 +17,14 @@ func TestNoAuthorityVotesForAReturnFromVersion4(t *testing.T) {
 		}
 	}
 }
+
+// An operator's approval of a return can share a ballot with the automatic vote for version 4.
+func TestEarlierVotesCannotEndVersion4(t *testing.T) {
+	t.Parallel()
+	c := newChainOfVersion(t, epoch.Version3, 1, nil)
+	c.startNetwork(8)
+	var batch Batch
+	c.signers[0].AddBallot(c.Ledger, &batch, []Proposal{newVersionProposal(ActionSet, epoch.Version4), newVersionProposal(ActionSet, epoch.MinProtocolVersion)}, 0)
+	c.commitUnanimously(batch)
+	expectEqual(t, "ProtocolVersion", c.commitUntilHeader().ProtocolVersion, epoch.Version4)
+}

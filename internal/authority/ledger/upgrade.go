@@ -54,9 +54,9 @@ func (l *Ledger) CheckAuthorityVersions(version int) error {
 }
 
 // ProposeUpgrade returns the proposal that activates epoch.ProtocolVersion. isPossible is false if that
-// version is in force or was reverted, or if an authority does not run it.
+// version is in force, or if an authority does not run it.
 func (l *Ledger) ProposeUpgrade() (_ Proposal, isPossible bool) {
-	isNew := epoch.ProtocolVersion > max(l.Policy().ProtocolVersion, l.state.Governance.RevertedVersion)
+	isNew := epoch.ProtocolVersion > l.Policy().ProtocolVersion
 	return newVersionProposal(ActionSet, epoch.ProtocolVersion), isNew && l.CheckAuthorityVersions(epoch.ProtocolVersion) == nil
 }
 

@@ -24,7 +24,7 @@ func newVersion2Chain(t *testing.T) *chain {
 	return c
 }
 
-func TestUpgradeNeedsAllAuthoritiesAndStaysReverted(t *testing.T) {
+func TestUpgradeNeedsAllAuthorities(t *testing.T) {
 	t.Parallel()
 	c := newVersion2Chain(t)
 	isPossible := func() bool {
@@ -45,10 +45,13 @@ func TestUpgradeNeedsAllAuthoritiesAndStaysReverted(t *testing.T) {
 	}
 	expectEqual(t, "IsAdopted", c.IsAdopted(epoch.ProtocolVersion), true)
 
+	c.enact(newVersionProposal(ActionSet, epoch.Version3))
+	c.enact(newVersionProposal(ActionSet, epoch.MinProtocolVersion))
+	expectEqual(t, "RevertedVersion", c.state.Governance.RevertedVersion, epoch.Version3)
+	expectEqual(t, "isPossible after a return from an earlier version", isPossible(), true)
 	c.enact(newVersionProposal(ActionSet, epoch.ProtocolVersion))
 	expectEqual(t, "ProtocolVersion", c.commitUntilNewCohorts().ProtocolVersion, epoch.ProtocolVersion)
-	c.enact(newVersionProposal(ActionSet, epoch.MinProtocolVersion))
-	expectEqual(t, "isPossible after a revert", isPossible(), false)
+	expectEqual(t, "isPossible after the activation", isPossible(), false)
 }
 
 func TestRemainderOfCollapsedRosterAdoptsNoVersion(t *testing.T) {
