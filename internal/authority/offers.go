@@ -42,11 +42,13 @@ type offerSender struct {
 	cache     *replicalist.Cache
 	limiter   *rate.Limiter
 	hostQueue chan netip.AddrPort
-	// published belongs to publishLists.
-	published map[epoch.ListID]publishedList
 
 	mutex sync.Mutex
-	hosts map[netip.AddrPort]*listedHost
+	// published is replaced, and never modified. Only replaceLists does that, so it reads without mutex.
+	published map[epoch.ListID]publishedList
+	hosts     map[netip.AddrPort]*listedHost
+	// isQueued holds the elements of hostQueue, so that one host cannot fill it.
+	isQueued map[netip.AddrPort]bool
 }
 
 type publishedList struct {
@@ -56,7 +58,10 @@ type publishedList struct {
 }
 
 func newOfferSender(client *rpc.Client, cache *replicalist.Cache) *offerSender {
-	return &offerSender{client: client, cache: cache, limiter: rate.NewLimiter(offersPerSecond, offerBurst), hostQueue: make(chan netip.AddrPort, maxQueuedHostCount)}
+	return &offerSender{
+		client: client, cache: cache, limiter: rate.NewLimiter(offersPerSecond, offerBurst),
+		hostQueue: make(chan netip.AddrPort, maxQueuedHostCount), isQueued: make(map[netip.AddrPort]bool),
+	}
 }
 
 // publishLists follows the ledger until ctx ends.
@@ -119,7 +124,9 @@ func (s *offerSender) replaceLists(generation uint64, lists map[epoch.ListID]pub
 	if len(newOffers) > 0 || len(lists) != len(s.published) {
 		s.replaceHosts(lists)
 	}
+	s.mutex.Lock()
 	s.published = lists
+	s.mutex.Unlock()
 	slices.SortFunc(newOffers, func(a, b *message.PageOffer) int { return cmp.Compare(a.Page.Index, b.Page.Index) })
 	return newOffers
 }
@@ -148,9 +155,20 @@ func (s *offerSender) replaceHosts(lists map[epoch.ListID]publishedList) {
 	s.hosts = hosts
 }
 
-// seedPages sends each of offers to hosts of its page that pass it on. Each authority chooses other hosts.
+// isSuperseded reports whether a later draw has changed or removed the list of offer.
+func (s *offerSender) isSuperseded(offer *message.PageOffer) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	current := s.published[offer.List].offers
+	return len(current) == 0 || current[0].Generation != offer.Generation
+}
+
+// seedPages sends each of offers that is still current to hosts of its page that pass it on. Each authority chooses other hosts.
 func (s *offerSender) seedPages(ctx context.Context, offers []*message.PageOffer, index, authorityCount int) {
 	for _, offer := range offers {
+		if s.isSuperseded(offer) {
+			continue
+		}
 		forAll, addresses := *offer, offer.Page.Addresses
 		forAll.IsForAll = true
 		for offset := index; offset < min(max(minOffersPerPage, authorityCount), len(addresses)); offset += authorityCount {
@@ -166,10 +184,10 @@ func (s *offerSender) seedPages(ctx context.Context, offers []*message.PageOffer
 func (s *offerSender) recordCheckIn(address netip.AddrPort, runID uint32) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if host := s.hosts[address]; host != nil && (!host.isInformed || host.runID != runID) {
+	if host := s.hosts[address]; host != nil && (!host.isInformed || host.runID != runID) && !s.isQueued[address] {
 		select {
 		case s.hostQueue <- address:
-			host.isInformed, host.runID = true, runID
+			host.isInformed, host.runID, s.isQueued[address] = true, runID, true
 		default: // the next check-in tries again
 		}
 	}
@@ -182,6 +200,7 @@ func (s *offerSender) sendQueuedOffers(ctx context.Context) {
 		case <-ctx.Done():
 		case address := <-s.hostQueue:
 			s.mutex.Lock()
+			delete(s.isQueued, address)
 			offers := cmp.Or(s.hosts[address], &listedHost{}).offers
 			s.mutex.Unlock()
 			for _, offer := range offers {

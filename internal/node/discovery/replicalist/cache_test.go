@@ -190,3 +190,43 @@ func TestHostConfirmsItsSlotWithoutAnOffer(t *testing.T) {
 		}
 	})
 }
+
+func TestFalseOffersDisplaceNoOfferOfAnAuthority(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		links := linknet.New(t)
+		header, lists := newList(1, 0, 2)
+		victim, authority, liar := startHost(t, links, 1), startHost(t, links, authorityIndex), links.NewClient(record.NetworkID{})
+		_, pages := epoch.BuildListPages(lists[sharedList])
+		for index := range 400 {
+			if index == 200 {
+				rpc.OfferPage.Send(authority.client, &message.PageOffer{Generation: 1, List: sharedList, Page: pages[0]}, linknet.GetAddress(1))
+			}
+			rpc.OfferPage.Send(liar, &message.PageOffer{Generation: 1, List: sharedList}, linknet.GetAddress(1))
+			time.Sleep(10 * time.Millisecond)
+		}
+		victim.setHeader(header)
+		time.Sleep(time.Second)
+		if slots := victim.ListSlots(header, linknet.GetAddress(1)); len(slots) != 1 {
+			t.Errorf("slots=%v, expected one", slots)
+		}
+	})
+}
+
+// A host passes each page on only once, so a liar must not decide whether the others wait for its header.
+func TestPassedOnOfferNamesTheGenerationOfItsHeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		links := linknet.New(t)
+		header, lists := newList(2, 0, 2)
+		first, second := startHost(t, links, 0), startHost(t, links, 1)
+		first.setHeader(header)
+		second.setHeader(&epoch.Header{Generation: 1})
+		_, pages := epoch.BuildListPages(lists[sharedList])
+		rpc.OfferPage.Send(links.NewClient(record.NetworkID{}), &message.PageOffer{List: sharedList, Page: pages[0], IsForAll: true}, linknet.GetAddress(0))
+		time.Sleep(time.Second)
+		second.setHeader(header)
+		time.Sleep(time.Second)
+		if slots := second.ListSlots(header, linknet.GetAddress(1)); len(slots) != 1 {
+			t.Errorf("slots=%v, expected one", slots)
+		}
+	})
+}

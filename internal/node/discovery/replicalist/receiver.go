@@ -41,7 +41,8 @@ type Receiver struct {
 	cache      *Cache
 	headers    HeaderSource
 	getAddress func() netip.AddrPort
-	offers     chan *message.PageOffer
+	// The offers of the authorities have their own queue, because each is sent once and anyone can fill the other.
+	offers, authorityOffers chan *message.PageOffer
 
 	// The other fields belong to Run.
 	waiting []waitingOffer
@@ -51,22 +52,27 @@ type Receiver struct {
 
 type waitingOffer struct {
 	*message.PageOffer
-	expiresAt time.Time
+	expiresAt       time.Time
+	isFromAuthority bool
 }
 
 // NewReceiver adds the handler for offers to the Mux of cache, which must have one and a Client. getAddress returns the host's public address.
 func NewReceiver(cache *Cache, headers HeaderSource, getAddress func() netip.AddrPort) *Receiver {
 	r := &Receiver{
-		cache: cache, headers: headers, getAddress: getAddress,
-		offers: make(chan *message.PageOffer, maxWaitingOfferCount), forwarded: make(map[epoch.ListID]epoch.ListInfo),
+		cache: cache, headers: headers, getAddress: getAddress, forwarded: make(map[epoch.ListID]epoch.ListInfo),
+		offers: make(chan *message.PageOffer, maxWaitingOfferCount), authorityOffers: make(chan *message.PageOffer, maxWaitingOfferCount),
 	}
 	rpc.OfferPage.Handle(cache.config.Mux, r.handleOffer)
 	return r
 }
 
-func (r *Receiver) handleOffer(_ context.Context, _ netip.AddrPort, offer *message.PageOffer) (*rpc.Empty, error) {
+func (r *Receiver) handleOffer(_ context.Context, from netip.AddrPort, offer *message.PageOffer) (*rpc.Empty, error) {
+	queue := r.offers
+	if slices.Contains(r.cache.config.ListAuthorities(), from) {
+		queue = r.authorityOffers
+	}
 	select {
-	case r.offers <- offer:
+	case queue <- offer:
 		return &rpc.Empty{}, nil
 	default:
 		return nil, rpc.ErrOverloaded
@@ -88,9 +94,9 @@ func (r *Receiver) Run(ctx context.Context) {
 		case <-ctx.Done():
 		case <-changed:
 		case offer := <-r.offers:
-			if !r.applyOffer(header, offer) {
-				r.waiting = append(r.waiting[max(len(r.waiting)+1-maxWaitingOfferCount, 0):], waitingOffer{offer, time.Now().Add(maxOfferWait)})
-			}
+			r.addOffer(header, offer, false)
+		case offer := <-r.authorityOffers:
+			r.addOffer(header, offer, true)
 		case <-refreshes.expired:
 			refreshes.expired = nil
 			r.refreshHeader(ctx)
@@ -98,6 +104,17 @@ func (r *Receiver) Run(ctx context.Context) {
 			confirmations.expired = nil
 			r.confirmSlots(ctx, header)
 		}
+	}
+}
+
+// addOffer applies offer or lets it wait. Beyond maxWaitingOfferCount it drops the oldest offer, and that of an authority last.
+func (r *Receiver) addOffer(header *epoch.Header, offer *message.PageOffer, isFromAuthority bool) {
+	if r.applyOffer(header, offer) {
+		return
+	}
+	if r.waiting = append(r.waiting, waitingOffer{offer, time.Now().Add(maxOfferWait), isFromAuthority}); len(r.waiting) > maxWaitingOfferCount {
+		index := max(slices.IndexFunc(r.waiting, func(other waitingOffer) bool { return !other.isFromAuthority }), 0)
+		r.waiting = slices.Delete(r.waiting, index, index+1)
 	}
 }
 
@@ -123,7 +140,7 @@ func (r *Receiver) applyOffer(header *epoch.Header, offer *message.PageOffer) (i
 		}
 		r.forwarded[offer.List] = info
 		others := slices.DeleteFunc(slices.Clone(offer.Page.Addresses), func(other netip.AddrPort) bool { return other == address })
-		rpc.OfferPage.Send(r.cache.config.Client, &message.PageOffer{Generation: min(offer.Generation, header.Generation), List: offer.List, Page: offer.Page}, others...)
+		rpc.OfferPage.Send(r.cache.config.Client, &message.PageOffer{Generation: header.Generation, List: offer.List, Page: offer.Page}, others...)
 	}
 	return true
 }
