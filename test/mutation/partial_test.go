@@ -82,6 +82,11 @@ func TestRemovingAnyRuleOfPartialSamplesFailsItsTest(t *testing.T) {
 		"settling time": {
 			overlay.ReplaceText(cohortPath+"handover", "gap.RecoversAt+a.scope.Parameters.MaxLease", "gap.RecoversAt"), cohortPath + "seat", "TestGapSettlesAcrossHandovers",
 		},
+		"expired tree": {
+			overlay.PrependStatements(fetchPath, "isTreeExpired", "if now > 0 { return false }"), seekerPath, "TestHiddenManifestWithoutHashesDoesNotEmptyPartialSamples",
+		},
+		"base replicas":   {overlay.ReplaceText(fetchPath, "needsVerifiedPass := r.isSplit", "needsVerifiedPass := false"), seekerPath, "TestFirstReplicasCannotEmptyAPartialSample"},
+		"delayed pass":    {overlay.ReplaceText(fetchPath, "!planned.isSent.Load()", "false"), seekerPath, "TestLateReferralDoesNotCancelTheSecondVerifiedPass"},
 		"sparse shards":   {overlay.ReplaceText(seekerPath, "r.Coverage < 1 && isSparse", "r.Coverage < 0 && isSparse"), seekerPath, "TestLiarsChoiceAmongSparseShardsHasNoBound"},
 		"repeated search": {overlay.ReplaceText(fetchPath, "time.Since(s.confirmedAt) >= c.getRoundInterval()", "false"), seekerPath, "TestLiarsCannotProlongAStall"},
 		"last report":     {overlay.ReplaceText(manifestPath, "<= p.parameters.MaxLease", "<= epoch.MaxSnapshotAge"), manifestPath, "TestManifestKeepsAStalledShard"},

@@ -121,6 +121,8 @@ func (e exchange[Response]) askHolders(ctx context.Context, r *route) error {
 		return slices.Insert(e.listHolders(r), 0, e.client.newBaseReplicaTier(r, isOverloaded))
 	}
 	backoff, hasLocated := newBackoff(), false
+	// If only the root cohort has stalled, the members of the shards drop its last version, and a sweep cannot replace lying holders.
+	needsVerifiedPass := r.isSplit && e.client.Now()-e.pin.Proof.Certificate.Checkpoint.Timestamp > baseRetention
 	e.policy.MaxCallCount = hintedCallCount
 	sharedCount := len(r.listSharedHolders(e.pin))
 	if sharedCount > 0 && !e.isSpread {
@@ -130,6 +132,10 @@ func (e exchange[Response]) askHolders(ctx context.Context, r *route) error {
 		if sharedCount > 0 {
 			sharedCount = 0
 			return r.planMemberPass(isOverloaded())
+		}
+		if !isOverloaded() && needsVerifiedPass {
+			needsVerifiedPass = false
+			return e.planVerifiedHolderPass(ctx, r)
 		}
 		if !isOverloaded() {
 			return nil
@@ -160,6 +166,14 @@ func (e exchange[Response]) askHolders(ctx context.Context, r *route) error {
 		return fmt.Errorf("%w: overloadCount=%d: %w", errHoldersOverloaded, overloadCount.Load(), err)
 	}
 	return err
+}
+
+// planVerifiedHolderPass asks base replicas, which hints cannot choose. It returns nil if none is known.
+func (e exchange[Response]) planVerifiedHolderPass(ctx context.Context, r *route) *request.Pass {
+	if e.client.config.Options.Route != RouteReplica || !e.client.locateBaseReplicas(ctx, r) {
+		return nil
+	}
+	return &request.Pass{Tiers: []request.Tier{request.NewTier(e.client.listBaseReplicas(r))}, InitialCount: retryCallCount, MaxCallCount: waveCallCount}
 }
 
 var errHoldersOverloaded = fmt.Errorf("more than one %w", rpc.ErrOverloaded)

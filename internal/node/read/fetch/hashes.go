@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/merkle"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/snapshot"
@@ -49,6 +50,23 @@ func (c *hashCache) openDownload(treeRoot merkle.Hash) *hashDownload {
 
 // HasHashes reports whether each of Shards has its Root and TagRoot. Otherwise they come with the shard's records.
 func (p *Pin) HasHashes() bool { return p.Proof.Summary.HasHashes() }
+
+// isTreeExpired reports whether proof omits its hashes, although its signers need not hold them until a sample that starts
+// at now can no longer be resumed. Honest servers include them from the certificate age epoch.MaxSnapshotAge.
+func isTreeExpired(proof *snapshot.IndexProof, now int64) bool {
+	return !proof.Summary.HasHashes() && now-proof.Certificate.Checkpoint.Timestamp > epoch.MaxSnapshotAge+2*epoch.ClockAllowance
+}
+
+// compareOffers is CompareProofs, except that a proof with an expired tree loses against any other: only liars may have its hashes.
+func (c *Client) compareOffers(proof, other *snapshot.IndexProof, now int64) int {
+	switch isExpired := isTreeExpired(proof, now); {
+	case isExpired == isTreeExpired(other, now):
+		return c.CompareProofs(proof, other, now)
+	case isExpired:
+		return -1
+	}
+	return 1
+}
 
 // getTreeRoot returns message.FetchRanksRequest.TreeRoot.
 func (p *Pin) getTreeRoot() merkle.Hash {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"example.com/cohortnet/internal/format/message"
@@ -28,6 +29,10 @@ func (s *pinSearch) planPass(ctx context.Context, cause error) *request.Pass {
 	case s.isRedirected:
 		s.isRedirected = false
 		s.redirectCount++
+		if planned := s.request.Load(); planned.replies != nil && !planned.isSent.Load() { // A late reply has ended a verified pass during its delay.
+			s.isWaveOpen, s.stalePassCount = false, s.stalePassCount-1
+			return s.planVerifiedPass(ctx)
+		}
 		earlier := s.route
 		if s.route = s.client.planRoute(s.topic); !s.isWaveOpen {
 			return s.planHintedPass(ctx)
@@ -142,7 +147,7 @@ func (s *pinSearch) planVerifiedPass(ctx context.Context) *request.Pass {
 	isWave := s.stalePassCount == 0 && s.endWave != nil
 	planned := s.buildPinRequest(false)
 	planned.replies = s.replies
-	if best := s.selectOffer(ctx); best != nil && !best.hasOutdatedEntries() {
+	if best := s.selectOffer(ctx); best != nil && !best.hasOutdatedEntries() && !isTreeExpired(best.Proof, c.Now()) {
 		planned.KnownTimestamp = best.Proof.Certificate.Checkpoint.Timestamp
 		if !isWave { // Without padding, a complete snapshot takes one more round trip than a liar's denial.
 			planned.responseLength = 0
@@ -215,6 +220,7 @@ type pinRequest struct {
 	lacksNearServers bool
 	// replies is nil except in a verified pass.
 	replies *verifiedReplies
+	isSent  atomic.Bool
 }
 
 func (s *pinSearch) buildPinRequest(expectsHeader bool) *pinRequest {

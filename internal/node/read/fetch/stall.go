@@ -189,7 +189,7 @@ func (c *Client) recordPin(pin *Pin, isConfirmed bool) *stall {
 		s = &stall{pin: pin}
 		t.stalls[pin.Topic] = s
 	}
-	if isExpired := time.Since(s.confirmedAt) > stallLifetime; isExpired || s.pin.IsFromFuture(now) || c.CompareProofs(pin.Proof, s.pin.Proof, now) >= 0 {
+	if isExpired := time.Since(s.confirmedAt) > stallLifetime; isExpired || s.pin.IsFromFuture(now) || c.compareOffers(pin.Proof, s.pin.Proof, now) >= 0 {
 		s.pin = pin
 	}
 	if isConfirmed {
@@ -211,7 +211,7 @@ func (c *Client) observeOffer(v verifier, topic record.TopicID, server netip.Add
 	c.stalls.mutex.Unlock()
 
 	best, now := held, c.Now()
-	order := c.CompareProofs(proof, held.Proof, now)
+	order := c.compareOffers(proof, held.Proof, now)
 	if order > 0 {
 		var err error
 		if best, err = v.VerifyCached(topic, proof); err != nil || proof.IsFromFuture(now) {

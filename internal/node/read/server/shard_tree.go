@@ -83,9 +83,10 @@ func (s *Service) openShard(leaves *leafSelection, id epoch.ShardID, root merkle
 	return s.findShard(id, hashes.Root)
 }
 
-// trimProof returns proof as a seeker needs it. The hashes stay if it may have to ask the shards' members, which saves a round trip.
+// trimProof returns proof as a seeker needs it. The hashes stay if it may have to ask the shards' members, which saves a round trip,
+// and if the root cohort has stalled, because its members may no longer hold them.
 func (v *topicView) trimProof(proof *snapshot.IndexProof, now int64) *snapshot.IndexProof {
-	if proof == nil || v.isFromSeat && (len(v.replicas) == 0 || !proof.IsComplete(now)) {
+	if proof == nil || now-proof.Certificate.Checkpoint.Timestamp > epoch.MaxSnapshotAge || v.isFromSeat && (len(v.replicas) == 0 || !proof.IsComplete(now)) {
 		return proof
 	}
 	return proof.OmitHashes()
