@@ -72,7 +72,8 @@ Feigned overload for the records refused 3 of 720 fully misled seekers, against 
 - Referrals to one distant region made all round trips look alike, so 2 of 25 seekers never looked for their own.
 - `TestSwitchToVersion4UnderLoadMovesToTheLists` passes at 24 lookups/s again, in 11 of 11 runs, with a step at 17 before it. Its cold start under version 3, which [surge-retries.patch](surge-retries.patch) addressed, is unchanged.
 
-The gain from slow hosts that decline was not measured. A host learns its uplink only once it has saturated it.
+**Slow hosts do not decline their slots.** A host below 3 Mbit/s retired if five of eight other replicas reported no slow uplink. But a host learns its uplink only once it has saturated it, so an unmeasured one looks fast.
+Where all hosts were slow, up to 3 of 20 declined in 5 of 5 runs, and in 2 of 7 with a comparison every 30 s. The rule was removed; it needs a measurement of the uplink when a host gets its slot. Slow replicas still report their rate, and seekers rank them last.
 
 ## Real processes
 

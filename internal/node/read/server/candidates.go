@@ -10,7 +10,6 @@ import (
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/node/discovery/replicalist"
 	"example.com/cohortnet/internal/node/discovery/resolver"
-	"example.com/cohortnet/internal/node/read/follower"
 )
 
 const (
@@ -57,11 +56,6 @@ type candidateKey struct {
 
 func (l *candidateList) getFirst(count int) []netip.AddrPort {
 	return l.addresses[:min(count*l.stride, len(l.addresses))]
-}
-
-// canDecline reports whether the peer has a slot on which neither the seekers' fallback nor another region relies.
-func (l *candidateList) canDecline() bool {
-	return l.hasLists && l.ownIndex >= max(l.baseCount, follower.BackboneCount)
 }
 
 func (l *candidateList) isSufficient(minCount int) bool {

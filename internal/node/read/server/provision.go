@@ -38,7 +38,7 @@ type followedTopic struct {
 	// scope is that of the list which last needed the replica, at neededAt.
 	scope               listScope
 	startedAt, neededAt time.Time
-	// isRetired is set if the peer has lost or declined that slot since.
+	// isRetired is set if the peer has lost that slot since.
 	isRetired bool
 	// Only runProvisioning uses parentsActivatedAt.
 	parentsActivatedAt time.Time
@@ -156,7 +156,7 @@ func (s *Service) startFollowers() (hasWork bool) {
 			followed.neededAt = time.Time{}
 		} else if len(headers) > 0 {
 			list := s.describeCandidates(headers[0], topic, false)
-			followed.isRetired = list.hasLists && (list.listScope != followed.scope || list.ownIndex != followed.follower.GetIndex() || list.canDecline() && s.uplink.isDeclining())
+			followed.isRetired = list.hasLists && (list.listScope != followed.scope || list.ownIndex != followed.follower.GetIndex())
 		}
 	}
 	return hasWork || len(requested) > 0
@@ -199,7 +199,7 @@ func (s *Service) followIfListed(header *epoch.Header, topic record.TopicID, req
 		return true
 	}
 	count := min(max(s.countUnrequested(list), requestedCount), list.maxCount)
-	if list.ownIndex >= count || list.canDecline() && s.uplink.isDeclining() {
+	if list.ownIndex >= count {
 		return true
 	}
 	placement := &follower.Placement{Index: list.ownIndex, CohortSize: header.Cohorts[resolver.FindRootCohort(header, topic)].Size, RegionCount: list.set.CountRegions()}
@@ -208,9 +208,7 @@ func (s *Service) followIfListed(header *epoch.Header, topic record.TopicID, req
 	if s.requestRootCohort(header, topic, list) == nil || list.ownIndex != placement.Index || len(placement.Replicas) <= placement.Index {
 		return false
 	}
-	if s.followTopic(topic, list.listScope, placement); list.canDecline() {
-		s.compareUplink(topic, placement.Replicas)
-	}
+	s.followTopic(topic, list.listScope, placement)
 	return true
 }
 

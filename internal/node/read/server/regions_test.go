@@ -1,18 +1,14 @@
 package server_test
 
 import (
-	"context"
-	"net/netip"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/testing/long"
-	"example.com/cohortnet/internal/testing/netem"
 	"example.com/cohortnet/internal/testing/testnet/readnet"
 )
 
@@ -127,64 +123,4 @@ func TestReserveStopsInRegionsWithoutLoad(t *testing.T) {
 			t.Errorf("replicaCounts=%v without load, expected %d each", counts, baseCount)
 		}
 	})
-}
-
-// A quarter of the hosts has an uplink of 1 Mbit/s, which a download saturates. Where all do, none can decline.
-func TestSlowHostsDeclineOnlyIfOthersAreFaster(t *testing.T) {
-	long.Require(t)
-	slow, fast := netem.AccessLink{UplinkBitsPerSecond: 1_000_000}, netem.AccessLink{}
-	for name, accessLinks := range map[string][]netem.AccessLink{"some": {slow, fast, fast, fast}, "all": {slow}} {
-		t.Run(name, func(t *testing.T) {
-			const poolSize, baseCount = 40, 20
-			links := &readnet.Links{RoundTrips: [][]time.Duration{{20 * time.Millisecond}}, AccessLinks: accessLinks}
-			runWithReplicas(t, readnet.Options{ProviderCount: 300, Depth: 1, PoolSize: poolSize, Links: links}, func(t *testing.T, network *readnet.Network) {
-				activatePool(t, network)
-				time.Sleep(10 * time.Second)
-				for range 8 {
-					for _, address := range listCandidates(t, network) {
-						saturateUplink(t, network, address)
-					}
-					activatePool(t, network)
-					time.Sleep(17 * time.Second)
-				}
-				slowCount, declinedCount := 0, 0
-				for index := readnet.MemberCount; index < len(network.Services); index++ {
-					_, isRunning := network.Services[index].GetReplicaAge(network.Topic)
-					mayDecline := len(accessLinks) > 1 && index >= readnet.MemberCount+baseCount && links.DrawAccessLink(index) == slow
-					if mayDecline {
-						slowCount++
-					}
-					if !isRunning {
-						declinedCount++
-					}
-					if !isRunning && !mayDecline {
-						t.Errorf("peer=%d has stopped", index)
-					}
-				}
-				if t.Logf("declinedCount=%d, slowCount=%d", declinedCount, slowCount); 2*declinedCount < slowCount {
-					t.Error("expected most slow hosts beyond the base replicas to decline")
-				}
-			})
-		})
-	}
-}
-
-// saturateUplink starts downloads from the replica at address by several hosts.
-func saturateUplink(t *testing.T, network *readnet.Network, address netip.AddrPort) {
-	const hostCount = 4
-	for host := range hostCount {
-		client := network.GetPeerClient(host)
-		go func() {
-			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
-			defer cancel()
-			bundle, err := rpc.FetchBundle.Call(ctx, client, address, &message.BundleRequest{Poll: message.PinRequest{Topic: network.Topic}})
-			for index := 0; err == nil && bundle.Poll.Proof != nil && ctx.Err() == nil; index++ {
-				entry := bundle.Poll.Proof.ListEntries()[index%4]
-				query := &message.FetchShardDeltaRequest{Shard: epoch.ShardID{Topic: network.Topic, Prefix: entry.Prefix}, Root: entry.Root, BaseTimestamp: time.Now().UnixMilli()}
-				if _, err := rpc.FetchShardDelta.Call(ctx, client, address, query); err != nil {
-					time.Sleep(100 * time.Millisecond)
-				}
-			}
-		}()
-	}
 }
