@@ -43,7 +43,9 @@ func (d *HeaderDifference) HasBase(generation uint64) bool {
 // Apply returns the header that d makes of base. It is unverified, and shares its unchanged fields with base.
 func (d *HeaderDifference) Apply(base *Header) (*SignedHeader, error) {
 	maxSectionCount := int(d.CohortCount) + int(d.StripeSetCount) + len(fieldSections) + 2
-	if d.CohortCount > MaxCohortCount || d.StripeSetCount > MaxSplitCount || len(d.Sections) == 0 || len(d.Sections) > maxSectionCount {
+	// Every element that base lacks has a section, so a short difference cannot make its receiver hash a large header.
+	minSectionCount := 1 + max(int(d.CohortCount)-len(base.Cohorts), 0) + max(int(d.StripeSetCount)-len(base.TopicStripes), 0)
+	if d.CohortCount > MaxCohortCount || d.StripeSetCount > MaxSplitCount || len(d.Sections) < minSectionCount || len(d.Sections) > maxSectionCount {
 		return nil, fmt.Errorf("%w: header difference has cohortCount=%d, stripeSetCount=%d, sectionCount=%d",
 			codec.ErrMalformed, d.CohortCount, d.StripeSetCount, len(d.Sections))
 	}
@@ -58,8 +60,9 @@ func (d *HeaderDifference) Apply(base *Header) (*SignedHeader, error) {
 	for _, field := range fieldSections {
 		field.copyField(h, base)
 	}
-	_, decisions := base.splitExtensions()
-	h.Extensions = slices.Concat(h.Extensions, decisions)
+	if _, decisions := base.splitExtensions(); len(h.Extensions) > 0 { // A header without a link has no decisions.
+		h.Extensions = slices.Concat(h.Extensions, decisions)
+	}
 	h.Cohorts, h.TopicStripes = copyResized(base.Cohorts, d.CohortCount), copyResized(base.TopicStripes, d.StripeSetCount)
 	if h.Replacements = d.Replacements; len(d.Replacements) == 0 {
 		h.Replacements = base.Replacements

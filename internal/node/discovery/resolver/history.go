@@ -33,9 +33,10 @@ func (c *headerCache) listCompatible(added *epoch.HeaderView, activeAt int64) ([
 	isCurrent := epoch.ExtendsChain(added.Replacements, chain)
 	isLinked := slices.ContainsFunc(c.views, func(cached *epoch.HeaderView) bool { return isLinkedTo(cached, added) })
 	// The cohorts of such a header have either ended or are listed by the current authorities too. Only whole headers show the latter.
+	// Lookups use the newest view that knows a cohort, so the latest one must be whole as well. The next proof evicts added.
 	isPast := isWhole(added) && slices.ContainsFunc(c.views, func(cached *epoch.HeaderView) bool {
 		return isWhole(cached) && cached.Generation > added.Generation && len(cached.Replacements) == len(chain) && cached.ActivatesAt <= activeAt
-	})
+	}) && isWhole(c.views[len(c.views)-1])
 	if !isCurrent && !isLinked && !isPast {
 		return nil, fmt.Errorf("%w: generation=%d has replacementCount=%d, expected %d", ErrSuperseded, added.Generation, len(added.Replacements), len(chain))
 	}
@@ -45,6 +46,8 @@ func (c *headerCache) listCompatible(added *epoch.HeaderView, activeAt int64) ([
 		switch {
 		case !isWhole(added) && cachedCount < len(added.Replacements) && !isLinkedTo(added, cached):
 			// A superseded set can have given other keys to a cohort whose section added lacks.
+		case !isWhole(added) && !isWhole(cached) && len(chain) < len(added.Replacements):
+			// The link does not cover the entries that cached has merged from other headers of that set.
 		case !cached.ConflictsWith(added):
 			compatible = append(compatible, cached)
 		case isCurrent && cachedCount < len(added.Replacements), isLinked && cachedCount < len(chain):

@@ -306,3 +306,16 @@ func BenchmarkHeaderUpdate(b *testing.B) {
 		}
 	}
 }
+
+func TestPeerFetchesTheFirstHeaderAfterOneWithDecisions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newSeriesFixture(t, 16)
+		f.publish(f.Rotate(func(h *epoch.Header) { h.SetDecisions([]byte{1}) }))
+		peer := f.newClient(false, "")
+		f.sendLatest(peer, f.SplitTopic)
+		header, err := peer.ResolveActiveHeader(t.Context())
+		if err != nil || header.Generation != 1 {
+			t.Errorf("header=%v, err=%v, expected generation=1", header, err)
+		}
+	})
+}
