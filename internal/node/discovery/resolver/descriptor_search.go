@@ -29,8 +29,8 @@ func (r *Resolver) SearchDescriptor(ctx context.Context, id epoch.CohortID, hold
 		return // The caller inspects the cache.
 	}
 	digest := info.Descriptor
-	query := &message.ResolveRequest{KnownGeneration: math.MaxUint32, Descriptor: &digest}
-	call := func(ctx context.Context, address netip.AddrPort) ([]byte, error) {
+	query := &message.ResolveRequest{KnownGeneration: math.MaxUint32, Descriptor: &digest, Padding: r.PrependHeaderQuery(nil)}
+	call := func(ctx context.Context, address netip.AddrPort) (*chainResponse, error) {
 		return r.followReferrals(transport.WithCallOptions(ctx, transport.CallOptions{IsRedundant: true, SmallResponse: true}), address, query, slices.Contains(holders, address))
 	}
 	isCached := func() bool { return r.descriptors.getDescriptor(digest) != nil }
@@ -38,18 +38,28 @@ func (r *Resolver) SearchDescriptor(ctx context.Context, id epoch.CohortID, hold
 	_ = r.queries.runExclusive(ctx, digest, isCached, func() error {
 		tiers := []request.Tier{request.NewTier(holders), request.NewTier(SampleAddresses(slices.Concat(r.ListContacts(), r.config.ListBootstrapPeers()), maxContactCount))}
 		policy := request.Policy{RoundTripCount: 2, MaxCallCount: len(holders) + chainCount, IsFree: true}
-		return request.Execute(ctx, r.config.Client.Engine(), policy, tiers, call, func(_ netip.AddrPort, encoded []byte) error {
-			if len(encoded) == 0 {
+		return request.Execute(ctx, r.config.Client.Engine(), policy, tiers, call, func(address netip.AddrPort, response *chainResponse) error {
+			if len(response.descriptor) == 0 {
 				return request.ErrInsufficient
 			}
-			return request.MarkInvalid(r.addListedDescriptor(info, encoded))
+			err := request.MarkInvalid(r.addListedDescriptor(info, response.descriptor))
+			if err != nil && response.sender != address { // An honest peer can refer to a liar.
+				r.config.Client.Engine().RecordFailure(response.sender, err)
+				return request.ErrInsufficient
+			}
+			return err
 		})
 	})
 }
 
-// followReferrals sends query along one chain of referrals, which ends at the first holder. It returns the
-// unverified descriptor, or nil.
-func (r *Resolver) followReferrals(ctx context.Context, address netip.AddrPort, query *message.ResolveRequest, isHolder bool) ([]byte, error) {
+// chainResponse is the last response of a chain of referrals. descriptor is unverified, and can be empty.
+type chainResponse struct {
+	sender     netip.AddrPort
+	descriptor []byte
+}
+
+// followReferrals sends query along one chain of referrals, which ends at the first holder.
+func (r *Resolver) followReferrals(ctx context.Context, address netip.AddrPort, query *message.ResolveRequest, isHolder bool) (*chainResponse, error) {
 	for length := 1; ; length++ {
 		response, err := rpc.Resolve.Call(ctx, r.config.Client, address, query)
 		if err != nil {
@@ -61,7 +71,7 @@ func (r *Resolver) followReferrals(ctx context.Context, address netip.AddrPort, 
 		}
 		referrals = FilterHints(address, referrals, hintCount)
 		if len(response.Descriptor) > 0 || isHolder || len(referrals) == 0 || length == maxChainLength {
-			return response.Descriptor, nil
+			return &chainResponse{address, response.Descriptor}, nil
 		}
 		address, isHolder = referrals[rand.N(len(referrals))], len(response.Holders) > 0
 	}

@@ -194,7 +194,8 @@ func (r *Resolver) insertCohort(cohort *epoch.Cohort, encoded []byte) *epoch.Coh
 func (r *Resolver) addListedDescriptor(info *epoch.CohortInfo, encoded []byte) error {
 	digest := epoch.HashDescriptor(encoded)
 	if info == nil || info.Descriptor != digest {
-		_, info = r.findDescriptor(digest)
+		_, listed := r.findDescriptor(digest)
+		info = cmp.Or(listed, info) // VerifyDescriptor then names the requested digest.
 	}
 	if info == nil {
 		return fmt.Errorf("no known header lists the descriptor with digest=%x", digest[:])

@@ -2,6 +2,7 @@ package resolver
 
 import (
 	"context"
+	"fmt"
 	"net/netip"
 	"slices"
 	"time"
@@ -10,11 +11,15 @@ import (
 	"example.com/cohortnet/internal/format/merkle"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/network/transport"
 )
 
 // maxLocatedCohortCount is the largest number of cohorts for which a first lookup gets referrals to all.
 const maxLocatedCohortCount = 4
+
+// ErrEarlierRelease answers a request for what an earlier release cannot verify. That release shows the text with its refusal.
+var ErrEarlierRelease = fmt.Errorf("%w: %w: the network runs protocol_version=%d", rpc.ErrUnavailable, epoch.ErrUpgradeRequired, epoch.Version4)
 
 func (r *Resolver) handleResolve(ctx context.Context, _ netip.AddrPort, request *message.ResolveRequest) (*message.ResolveResponse, error) {
 	if request.Topic != nil {
@@ -33,7 +38,11 @@ func (r *Resolver) handleResolve(ctx context.Context, _ netip.AddrPort, request 
 	switch {
 	case r.IsEarlierRelease(request.Padding) && r.GetLatestHeader().HasSections:
 		// The last header that the client can verify tells it to upgrade.
-		if activation := r.activation.Load(); activation.Generation > request.KnownGeneration {
+		activation := r.activation.Load()
+		if activation == nil && r.GetLatestGeneration() > request.KnownGeneration {
+			return nil, ErrEarlierRelease
+		}
+		if activation != nil && activation.Generation > request.KnownGeneration {
 			response.Headers = append(response.Headers, encoder.EncodeWhole(activation))
 		}
 	case request.Topic != nil:
@@ -49,7 +58,11 @@ func (r *Resolver) handleResolve(ctx context.Context, _ netip.AddrPort, request 
 
 // IsEarlierRelease reports whether a request with padding is from a release before epoch.Version4, on a network that has since activated it.
 func (r *Resolver) IsEarlierRelease(padding []byte) bool {
-	return r.activation.Load() != nil && r.GetLatestView().HasVersion4() && !message.HasHeaderQuery(padding)
+	if r.config.Genesis.ProtocolVersion >= epoch.Version4 || message.HasHeaderQuery(padding) {
+		return false
+	}
+	latest := r.GetLatestView()
+	return latest != nil && latest.HasVersion4()
 }
 
 func (r *Resolver) attachLatestHeaders(request *message.ResolveRequest, response *message.ResolveResponse, encoder *HeaderEncoder) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -227,6 +228,7 @@ func TestStoredProofsAndDifferencesSurviveARestart(t *testing.T) {
 func TestEarlierReleaseGetsTheHeaderThatActivatedVersion4(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newSeriesFixture(t, 16)
+		f.Genesis.ProtocolVersion = epoch.Version3
 		activation := f.Rotate(func(h *epoch.Header) { h.SelectDigest(&epoch.Header{ProtocolVersion: epoch.Version3}) })
 		f.publish(activation)
 		f.publish(f.Rotate(func(h *epoch.Header) { h.HasSections = true }))
@@ -317,5 +319,18 @@ func TestPeerFetchesTheFirstHeaderAfterOneWithDecisions(t *testing.T) {
 		if err != nil || header.Generation != 1 {
 			t.Errorf("header=%v, err=%v, expected generation=1", header, err)
 		}
+	})
+}
+
+// A server has that header only until its restart.
+func TestEarlierReleaseIsToldToUpgradeWithoutTheActivatingHeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newSeriesFixture(t, 16)
+		f.Genesis.ProtocolVersion = epoch.Version3
+		_, err := rpc.Resolve.Call(t.Context(), rpc.NewClient(&f.network, f.Genesis.NetworkID()), memnet.GetAddress(0), &message.ResolveRequest{})
+		if !errors.Is(err, rpc.ErrUnavailable) || !strings.Contains(err.Error(), epoch.ErrUpgradeRequired.Error()) {
+			t.Errorf("err=%v, expected ErrUnavailable with the text %q", err, epoch.ErrUpgradeRequired)
+		}
+		f.check(f.newClient(true, "").Refresh(t.Context()))
 	})
 }

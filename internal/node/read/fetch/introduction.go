@@ -265,7 +265,7 @@ func (f *firstSearch) handleResponse(server netip.AddrPort, response *message.Pi
 		return err // The server may lag, or the authority may lie.
 	}
 	if err := f.verifier.cacheResponse(server, response); err != nil {
-		return request.MarkInvalid(err)
+		return markInvalidProof(err)
 	}
 	f.server, f.response = server, response
 	switch {

@@ -2,7 +2,6 @@ package fetch
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/netip"
 
@@ -47,6 +46,11 @@ func (c *Client) PollSnapshot(ctx context.Context, topic record.TopicID, current
 // resolvePolledCohort returns the root cohort that certifies the next snapshot or, for a client
 // without one, the cohort that currently serves reads. They differ during a handover.
 func (c *Client) resolvePolledCohort(ctx context.Context, topic record.TopicID, current *Pin) (epoch.CohortID, *epoch.Cohort, error) {
+	if c.config.Resolver.GetLatestView() == nil { // Only a proof for topic has the entry of its root cohort.
+		if err := c.locateTopic(ctx, topic, 0); err != nil {
+			return epoch.CohortID{}, nil, err
+		}
+	}
 	header, err := c.config.Resolver.ResolveActiveView(ctx)
 	if err != nil {
 		return epoch.CohortID{}, nil, err
@@ -92,9 +96,6 @@ func (c *Client) verifyPolled(ctx context.Context, v verifier, server netip.Addr
 		if c.isWorthVerifying(response.Proof, current) {
 			pin, err = v.verifyWithDescriptor(ctx, topic, response.Proof, server)
 		}
-	}
-	if errors.Is(err, errUnverifiable) {
-		return nil, err
 	}
 	return pin, markInvalidProof(err)
 }

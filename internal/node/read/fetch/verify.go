@@ -31,7 +31,7 @@ var errEndedCohort = errors.New("the cohort or one in its manifest had ended")
 
 // markInvalidProof blames the server for err, a result of the verifier, unless an honest one can cause it.
 func markInvalidProof(err error) error {
-	if errors.Is(err, errEndedCohort) {
+	if errors.Is(err, errEndedCohort) || errors.Is(err, errUnverifiable) {
 		return err
 	}
 	return request.MarkInvalid(err)
@@ -106,7 +106,7 @@ func (v verifier) describeCohorts(ids ...epoch.CohortID) (known []message.KnownC
 	return known
 }
 
-// cacheResponse stores the headers, keys and members of response. An error means that server is faulty.
+// cacheResponse stores the headers, keys and members of response. An error other than errUnverifiable means that server is faulty.
 func (v verifier) cacheResponse(server netip.AddrPort, response *message.PinResponse) error {
 	if err := v.cache.AddHeaders(response.Headers); err != nil {
 		return err
@@ -117,7 +117,9 @@ func (v verifier) cacheResponse(server netip.AddrPort, response *message.PinResp
 	}
 	id := response.Proof.Certificate.Checkpoint.Cohort
 	s, found := v.findSigners(id)
-	if !found {
+	if !found && len(response.Headers) > 0 { // The cache skips a header of superseded authorities, or one whose base it has dropped.
+		return fmt.Errorf("%w: cohort=%s", errUnverifiable, id)
+	} else if !found {
 		return fmt.Errorf("proof of cohort=%s lacks its header", id)
 	}
 	absent, keys := &response.Keys, map[int]certificate.PublicKey{}

@@ -143,3 +143,14 @@ func TestIntroductionToOneTopicRevealsTheEndOfAnotherTopicsCohort(t *testing.T) 
 		}
 	})
 }
+
+// The whole header would cost a watch one more round trip before the descriptor.
+func TestFirstPollNeedsNoWholeHeader(t *testing.T) {
+	runFirstLookups(t, newLosslessRegions(), func(t *testing.T, n *firstNetwork) {
+		client := n.newSeeker(0)
+		pin, err := client.Fetcher().PollSnapshot(t.Context(), n.Topic, nil)
+		if headers := getResolver(client).ListHeaders(); pin == nil || len(headers) > 0 {
+			t.Errorf("err=%v, wholeHeaderCount=%d, expected a snapshot and only proofs", err, len(headers))
+		}
+	})
+}

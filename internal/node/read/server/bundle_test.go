@@ -102,7 +102,7 @@ func renewForOneRound(network *readnet.Network, providerCount int) {
 // requireCurrentReplicas fails unless every server of the topic offers a snapshot that stays complete for 2 s.
 func requireCurrentReplicas(t *testing.T, network *readnet.Network) {
 	t.Helper()
-	request := rpc.Pin.EncodeRequest(rpc.NewClient(nil, network.Genesis.NetworkID()), &message.PinRequest{Topic: network.Topic})
+	request := rpc.Pin.EncodeRequest(rpc.NewClient(nil, network.Genesis.NetworkID()), &message.PinRequest{Topic: network.Topic, Padding: new(message.HeaderQuery).EncodeAsPadding()})
 	for index := range network.Services {
 		response, err := rpc.Pin.DecodeResponse(network.ServeRequest(t.Context(), index, request))
 		if err != nil || response.Proof != nil && !response.Proof.IsComplete(time.Now().Add(2*time.Second).UnixMilli()) {

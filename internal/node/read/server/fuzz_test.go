@@ -23,7 +23,7 @@ func FuzzReadHandlers(f *testing.F) {
 	client, topic, entry := rpc.NewClient(nil, network.Genesis.NetworkID()), network.Topic, description.Pin.Shards[0]
 	shard := epoch.ShardID{Topic: topic, Prefix: entry.Prefix}
 	ranks := []message.ShardRanks{{Prefix: entry.Prefix, Root: entry.Root, Ranks: []uint32{0, 2}}}
-	f.Add(rpc.Pin.EncodeRequest(client, &message.PinRequest{Topic: topic, NeedsMembers: true, NeedsReplicas: true, ReplicaCount: 20}))
+	f.Add(rpc.Pin.EncodeRequest(client, &message.PinRequest{Topic: topic, Padding: new(message.HeaderQuery).EncodeAsPadding(), NeedsMembers: true, NeedsReplicas: true, ReplicaCount: 20}))
 	f.Add(rpc.FetchRanks.EncodeRequest(client, &message.FetchRanksRequest{Topic: topic, Shards: ranks, Proof: description.Pin.Proof}))
 	f.Add(rpc.FetchKey.EncodeRequest(client, &message.FetchKeyRequest{Shard: shard, Root: entry.Root}))
 	f.Add(rpc.FetchShardDelta.EncodeRequest(client, &message.FetchShardDeltaRequest{Shard: shard, Root: entry.Root, Fingerprints: &snapshot.Fingerprints{}}))

@@ -60,7 +60,7 @@ func TestGoodputHoldsUnderOverloadAndRecoversAfterIt(t *testing.T) {
 func TestBusyServersOmitAnnouncedHeader(t *testing.T) {
 	runWithReplicas(t, readnet.Options{ProviderCount: 300, Depth: 1, PoolSize: 1, Links: newLimitedLinks()}, func(t *testing.T, network *readnet.Network) {
 		network.AnnounceEpoch(1, time.Minute)
-		pin := &message.PinRequest{Topic: network.Topic, KnownGeneration: 1, KnownCohorts: []message.KnownCohort{{Generation: 1}}}
+		pin := &message.PinRequest{Topic: network.Topic, KnownGeneration: 1, KnownCohorts: []message.KnownCohort{{Generation: 1}}, Padding: new(message.HeaderQuery).EncodeAsPadding()}
 		frame := rpc.Pin.EncodeRequest(rpc.NewClient(nil, network.Genesis.NetworkID()), pin)
 		clients := network.NewLinkedSeekers(60, 4)
 		for _, test := range []struct{ lookupsPerSecond, expected int }{{0, 1}, {20, 0}} {

@@ -24,11 +24,7 @@ const (
 	propagationDelay = 1200 * time.Millisecond
 )
 
-var (
-	errNoHeader = fmt.Errorf("%w: no header", rpc.ErrUnavailable)
-	// An earlier release cannot decode a version 4 snapshot, and shows this text with its refusal.
-	errEarlierRelease = fmt.Errorf("%w: %w: the network runs protocol_version=%d", rpc.ErrUnavailable, epoch.ErrUpgradeRequired, epoch.Version4)
-)
+var errNoHeader = fmt.Errorf("%w: no header", rpc.ErrUnavailable)
 
 func (s *Service) handlePin(ctx context.Context, client netip.AddrPort, request *message.PinRequest) (*message.PinResponse, error) {
 	view := s.inspectTopic(request.Topic, newClaim(ctx, client, int(request.ReplicaCount)))
@@ -37,7 +33,7 @@ func (s *Service) handlePin(ctx context.Context, client netip.AddrPort, request 
 	}
 	s.inspectReplicas(request.Topic, &view, 0)
 	if view.proof != nil && view.proof.Certificate.Checkpoint.IsVersion4 && s.config.Resolver.IsEarlierRelease(request.Padding) {
-		return nil, errEarlierRelease
+		return nil, resolver.ErrEarlierRelease
 	}
 	response := &message.PinResponse{Proof: view.proof, Capacity: view.describeCapacity()}
 	switch {
