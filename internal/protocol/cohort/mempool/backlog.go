@@ -47,7 +47,7 @@ func (p *Pool) prolongBacklog(now int64) {
 	if b.probes.isBusy(now) {
 		p.refuseEscalations(now, maxShedRefusal)
 	}
-	b.probes.addRefusal(now, p.config.Parameters.CohortSize)
+	b.probes.addRefusal(now, max(p.config.Parameters.CohortSize, p.config.SeatCount))
 }
 
 // NeedsSample reports whether the seat should pass an escalation that AdmitEscalation has just refused to Add all the same.

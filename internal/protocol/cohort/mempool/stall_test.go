@@ -100,3 +100,16 @@ func TestShedFirstRecordKeepsItsDeadline(t *testing.T) {
 		t.Errorf("first flag at %d, expected %d", flaggedAt, expected)
 	}
 }
+
+// The probes of the waiting providers spread over all seats.
+func TestEnlargedCohortCountsTheSameBacklog(t *testing.T) {
+	const resumedAt, seatCount, waitingCount = startTime + 26_000, 238, minBacklogCount * 5 / 4
+	p := newMemberPool(newState())
+	p.config.SeatCount = seatCount
+	for now := int64(resumedAt - 5_000); now < resumedAt; now += MaxProbeInterval * seatCount / ProbeCount / waitingCount {
+		_ = p.AdmitEscalation(now)
+	}
+	if p.ObserveCheckpoint(resumedAt+500, newState(), resumedAt+500); !p.drain.isActive {
+		t.Errorf("no drain follows a stall with waitingCount=%d", waitingCount)
+	}
+}
