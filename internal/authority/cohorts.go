@@ -23,6 +23,9 @@ type Cohort struct {
 	health.CohortState
 	// LoadUnits is the demand that cohort_capacity limits.
 	LoadUnits int `json:"load_units"`
+	// SpareVoteCount is the result of ledger.Ledger.CountSpareVotes for a cohort of SeatCount seats.
+	SeatCount      int `json:"seat_count"`
+	SpareVoteCount int `json:"spare_votes"`
 }
 
 // MonitorCohorts probes the active cohorts every cohortProbeInterval, until ctx ends. Status then reports stalls.
@@ -58,7 +61,8 @@ func (a *Authority) listCohorts(l *ledger.Ledger) (cohorts []Cohort) {
 	for index, state := range a.publisher.cohorts.ListCohorts() {
 		cohorts = append(cohorts, Cohort{CohortState: state})
 		if index < len(loads) {
-			cohorts[index].LoadUnits = loads[index]
+			cohort := &cohorts[index]
+			cohort.LoadUnits, cohort.SeatCount, cohort.SpareVoteCount = loads[index], l.GetLatestHeader().Cohorts[index].Size, l.CountSpareVotes(index)
 		}
 	}
 	return cohorts
@@ -87,5 +91,7 @@ func (c cohortCollector) Collect(metrics chan<- prometheus.Metric) {
 		addGauge("stalled", "1 if the authority's lookups of the cohort keep failing.", stalled)
 		addGauge("certificate_age_seconds", "Age of the cohort's latest snapshot at the authority's last lookup.", float64(cohort.AgeMilliseconds)/1000)
 		addGauge("load_ratio", "The cohort's load divided by cohort_capacity.", float64(cohort.LoadUnits)/float64(capacity))
+		addGauge("seats", "The cohort's seats.", float64(cohort.SeatCount))
+		addGauge("spare_votes", "The cohort's members on the roster, less its quorum.", float64(cohort.SpareVoteCount))
 	}
 }

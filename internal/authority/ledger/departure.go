@@ -32,12 +32,8 @@ func (l *Ledger) hasLeftSeat(m *member, seat *epoch.Member) bool {
 	return *m.SeatKey != seat.SeatKey || m.Address != seat.Address.Addr() || port != 0 && port != seat.Address.Port()
 }
 
-// isDepleted reports whether cohort has lost as many members as it tolerates, at least half of them
-// with notice; see hasLeftSeat. Silence alone does not
-// count, because it can mean that the authorities are partitioned from honest peers, and a draw at
-// that moment would favor the liars.
-func (l *Ledger) isDepleted(cohort *epoch.Cohort) bool {
-	departedCount, absentCount := 0, 0
+// countLostMembers returns the numbers of cohort's members that have left their seats with notice, and the roster without one.
+func (l *Ledger) countLostMembers(cohort *epoch.Cohort) (departedCount, absentCount int) {
 	for seat := range cohort.Members {
 		switch m := l.state.Members[cohort.Members[seat].IdentityKey]; {
 		case m != nil && l.hasLeftSeat(m, &cohort.Members[seat]):
@@ -46,6 +42,23 @@ func (l *Ledger) isDepleted(cohort *epoch.Cohort) bool {
 			absentCount++
 		}
 	}
+	return departedCount, absentCount
+}
+
+// CountSpareVotes returns by how many the members of the latest header's cohort at index that are still
+// on the roster exceed its quorum. The result is negative if they are too few.
+func (l *Ledger) CountSpareVotes(index int) int {
+	cohort := l.cohorts[l.GetLatestHeader().Cohorts[index].Descriptor]
+	departedCount, absentCount := l.countLostMembers(cohort)
+	return len(cohort.Members) - departedCount - absentCount - certificate.ComputeQuorumSize(len(cohort.Members))
+}
+
+// isDepleted reports whether cohort has lost as many members as it tolerates, at least half of them
+// with notice; see hasLeftSeat. Silence alone does not
+// count, because it can mean that the authorities are partitioned from honest peers, and a draw at
+// that moment would favor the liars.
+func (l *Ledger) isDepleted(cohort *epoch.Cohort) bool {
+	departedCount, absentCount := l.countLostMembers(cohort)
 	faultLimit := max(certificate.ComputeFaultLimit(len(cohort.Members)), 1)
 	return departedCount+absentCount >= faultLimit && 2*departedCount >= faultLimit
 }

@@ -118,3 +118,14 @@ func TestMembersThatMovedDepleteTheirCohort(t *testing.T) {
 		expectEqual(t, name+": Epoch after f moves", c.GetLatestHeader().Epoch, 2)
 	}
 }
+
+func TestSpareVotesFollowTheRoster(t *testing.T) {
+	t.Parallel()
+	c := newSingleAuthorityChain(t, func(p *epoch.Parameters) { p.CohortSize = 10 })
+	c.startNetwork(10)
+	expectEqual(t, "spare votes of a whole cohort", c.CountSpareVotes(1), 3)
+	c.commitUnanimously(Batch{Claims: []Claim{newClaim(0)}})
+	expectEqual(t, "spare votes after a notice", c.CountSpareVotes(1), 2)
+	c.commitUnanimously(newDepartureBatch(1, 3))
+	expectEqual(t, "spare votes after a silent loss", c.CountSpareVotes(1), -1)
+}

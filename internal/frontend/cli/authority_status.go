@@ -81,11 +81,11 @@ func formatReachability(text *textBuilder, r *authority.Reachability) {
 
 func formatCohorts(text *textBuilder, cohorts []authority.Cohort, capacity int) {
 	if len(cohorts) > 0 {
-		addHeading(text, "COHORT", "LOOKUP", "CERTIFICATE AGE", "RECORDS", "LOAD")
+		addHeading(text, "COHORT", "LOOKUP", "CERTIFICATE AGE", "RECORDS", "LOAD", "SPARE VOTES")
 	}
 	for _, cohort := range cohorts {
 		text.addRow(cohort.Index, cohort.Status, fmt.Sprintf("%.1f s", float64(cohort.AgeMilliseconds)/1000), cohort.RecordCount,
-			fmt.Sprintf("%d of %d units", cohort.LoadUnits, capacity))
+			fmt.Sprintf("%d of %d units", cohort.LoadUnits, capacity), fmt.Sprintf("%d of %s", cohort.SpareVoteCount, formatCount(cohort.SeatCount, "seat")))
 	}
 }
 

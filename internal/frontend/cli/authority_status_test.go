@@ -42,14 +42,17 @@ func TestAuthorityStatusFailsWhileCohortsAreStalled(t *testing.T) {
 		})
 	}
 	waitForCohorts("complete lookups", func(c authority.Cohort) bool { return c.Status == "complete" })
-	startCommand(t, "authority", "status", "--dir", directory).requireExit(exitSuccess, "CERTIFICATE AGE", "95% of the honest")
+	startCommand(t, "authority", "status", "--dir", directory).requireExit(exitSuccess, "CERTIFICATE AGE", "1 of 4 seats", "95% of the honest")
 
 	for _, peer := range peers[:2] {
 		_ = peer.Close()
 	}
 	waitForCohorts("stalled cohorts", func(c authority.Cohort) bool { return c.IsStalled })
 	startCommand(t, "authority", "status", "--dir", directory).requireExit(exitFailure, "2 of 2 cohorts")
-	for path, expected := range map[string]string{"/healthz": "2 of 2 cohorts", "/metrics": `cohortnet_authority_cohort_stalled{cohort="1"} 1`} {
+	for _, test := range [][2]string{
+		{"/healthz", "2 of 2 cohorts"}, {"/metrics", `cohortnet_authority_cohort_stalled{cohort="1"} 1`}, {"/metrics", `cohortnet_authority_cohort_spare_votes{cohort="1"}`},
+	} {
+		path, expected := test[0], test[1]
 		response, err := http.Get("http://" + metricsAddress + path)
 		if err != nil {
 			t.Fatal(err)
