@@ -89,7 +89,7 @@ func (p *Peer) isNetworkStopping(ctx context.Context) bool {
 }
 
 func (p *Peer) handleIsStopping(context.Context, netip.AddrPort, *rpc.Empty) (*bool, error) {
-	return new(p.isStopping.Load()), nil
+	return new(p.isStopping.Load() || p.ctx.Err() != nil), nil
 }
 
 func (p *Peer) renewLeases(ctx context.Context) {

@@ -101,7 +101,8 @@ func (p *Peer) configureEndpoint() transport.Config {
 }
 
 func (p *Peer) handleRequest(ctx context.Context, from netip.AddrPort, request []byte) []byte {
-	if !p.isStarted.Load() || p.ctx.Err() != nil {
+	// isNetworkStopping takes ErrUnavailable for a running peer, so a closing one must still answer it.
+	if !p.isStarted.Load() || p.ctx.Err() != nil && !rpc.IsStopping.Matches(request) {
 		return rpc.EncodeError(rpc.ErrUnavailable)
 	}
 	return p.mux.Serve(ctx, from, request)
