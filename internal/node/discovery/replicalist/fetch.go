@@ -65,7 +65,7 @@ func (c *Cache) FetchPages(ctx context.Context, id epoch.ListID, info epoch.List
 		return request.ErrInsufficient
 	}
 	// A seeker needs one page when liars have used up its retry budget.
-	policy := request.Policy{RoundTripCount: 2, MaxCallCount: maxCallCount, IsFree: bits.OnesCount64(missingMask) == 1}
+	policy := request.Policy{RoundTripCount: 2, MaxCallCount: maxCallCount, IsAuxiliary: true, IsFree: bits.OnesCount64(missingMask) == 1}
 	if err := request.Execute(ctx, c.config.Client.Engine(), policy, tiers, call, verify); err != nil {
 		return fmt.Errorf("fetch list pages: list=%s, pageMask=%#x: %w: %w", id, missingMask, ErrNotFound, err)
 	}

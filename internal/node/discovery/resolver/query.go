@@ -79,7 +79,7 @@ func (r *Resolver) runQuery(ctx context.Context, q *query) error {
 		return ErrNotFound
 	}
 	q.request.KnownGeneration = r.GetLatestGeneration()
-	q.policy.CallTimeout = r.ScaleTimeout(callTimeout)
+	q.policy.CallTimeout, q.policy.IsAuxiliary = r.ScaleTimeout(callTimeout), true
 	q.policy.MaxCallCount = cmp.Or(q.policy.MaxCallCount, maxAttemptCount)
 	var callCount atomic.Int32
 	call := func(ctx context.Context, address netip.AddrPort) (*message.ResolveResponse, error) {

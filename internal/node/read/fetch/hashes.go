@@ -120,7 +120,7 @@ func (c *Client) AttachHashes(ctx context.Context, pin *Pin, source Source) (att
 	}
 	query := &message.FetchShardTreeRequest{Topic: pin.Topic, TreeRoot: download.treeRoot}
 	e := exchange[*message.FetchShardTreeResponse]{
-		client: c, pin: pin, policy: request.Policy{ResponseLength: 2 * len(merkle.Hash{}) * len(pin.Shards)},
+		client: c, pin: pin, policy: request.Policy{IsAuxiliary: true, ResponseLength: 2 * len(merkle.Hash{}) * len(pin.Shards)},
 		call: func(ctx context.Context, server netip.AddrPort) (*message.FetchShardTreeResponse, error) {
 			return callServer(ctx, c, rpc.FetchShardTree, server, query)
 		},
