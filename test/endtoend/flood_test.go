@@ -29,7 +29,7 @@ func runFetchFlood(t *testing.T, cohortSize, clientCount int, getClient func(n *
 		for index := range clientCount {
 			clients = append(clients, getClient(n, index).Client())
 		}
-		id, members := n.observer.Resolver().GetLatestHeader().GetCohortID(0), n.Peers[:cohortSize]
+		id, members := n.observer.Resolver().GetLatestView().GetCohortID(0), n.Peers[:cohortSize]
 		var calls sync.WaitGroup
 		defer calls.Wait()
 		ctx, cancel := context.WithCancel(t.Context())

@@ -37,19 +37,21 @@ type model struct {
 }
 
 func TestProviderFollowsReferenceModel(t *testing.T) {
+	long.Require(t)
 	runModel(t, *defaultProtocolVersion, *modelSeedCount, (*model).restartFromBackup)
 }
 
 func TestProviderFollowsReferenceModelUnderVersion3(t *testing.T) {
+	long.Require(t)
 	runModel(t, epoch.Version3, *modelSeedCount/4, (*model).restartFromBackup)
 }
 
 func TestProviderFollowsReferenceModelWithUnreportedWrites(t *testing.T) {
+	long.Require(t)
 	runModel(t, epoch.Version4, *modelSeedCount/2, (*model).restartAfterUnreportedWrite)
 }
 
 func runModel(t *testing.T, protocolVersion int, seedCount uint64, restoreBackup func(*model)) {
-	long.Require(t)
 	for seed := range seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
