@@ -9,12 +9,10 @@ Scripts are in `test/knownissues`. `go test -timeout 30m ./... -v | grep 'known 
 
 | Bug | Test |
 |---|---|
-| [A2](bugs/a2-backup-undoes-withdrawal.md): a disk snapshot while the authorities are down; two restores in one outage | `TestSnapshotYieldsToWithdrawalWhileTheDirectoryIsDown`, `TestSecondRestoreInAnOutageYieldsToLaterChange` |
+| [A2](bugs/a2-backup-undoes-withdrawal.md): a disk snapshot while the authorities are down | `TestSnapshotYieldsToWithdrawalWhileTheDirectoryIsDown` |
 | [A2](bugs/a2-backup-undoes-withdrawal.md): a write whose report never reached the authorities | `TestBackupYieldsToWriteThatWasNeverReported` |
-| [N120](bugs/n120-undated-request-is-dropped.md#what-remains): a snapshot's undated request overrides a later write | `TestKnownIssueSnapshotWithRequestFromAFastClockOverridesLaterWriteInAnOutage`, `TestKnownIssueSnapshotWithUndatedWithdrawalOverridesLaterWrite` |
-| New with [N120](bugs/n120-undated-request-is-dropped.md#what-remains): a restart drops the PATCH of a snapshot's deferred request | `TestKnownIssueRestartDropsTheUpdateOfASnapshotsDeferredRequest` |
-| [N160](bugs/n160-dated-change-is-dropped.md#what-remains): a copy that lacks a renewal (new during a deferral); two pending changes and a disk fault | `TestKnownIssueCopyThatLacksARenewalDropsItsRequest`, `TestKnownIssueUnstoredRecordOfAnEarlierChangeDropsTheLatestRequest` |
-| New with N160, [N161](bugs/n161-snapshot-overrides-unreported-write.md): a snapshot's request overrides an unreported write while another request is pending | `TestKnownIssueSnapshotOverridesUnreportedWriteWhileAnotherRequestIsPending` |
+| [A restored node restarts before it has read its cohort](content-version.md#what-remains), and drops a request | `TestKnownIssueRestartDropsARequestOnAnOutdatedDisk` |
+| Only under protocol version 3: [N120](bugs/n120-undated-request-is-dropped.md#what-remains), [N160](bugs/n160-dated-change-is-dropped.md#what-remains), [N161](bugs/n161-snapshot-overrides-unreported-write.md), and two restores in one outage | `go test ./internal/node/write/provider -protocol-version 3` |
 | [W3](bugs/l15-restored-authorities.md): no peer corrects restored ledgers | `TestRestoredLedgerThatNoPeerCorrectsKeepsOneHistory` |
 | [N110](bugs/n110-returning-chain-stalls-the-directory.md): the authorities are split between two chains | `TestKnownIssueAuthoritiesThatAreSplitBetweenTwoChainsHalt` |
 | [New bans wait for a pending restart](bugs/l15-restored-authorities.md) | `TestKnownIssueBanWaitsForAPendingRestart` |
@@ -51,7 +49,7 @@ Scripts are in `test/knownissues`. `go test -timeout 30m ./... -v | grep 'known 
 | [N110](bugs/n110-returning-chain-stalls-the-directory.md): a liar that has kept a lost chain stalls the new one | `TestKnownIssueKeptChainStallsTheNewOne` |
 | [N130](bugs/n130-pause-starts-serial-rounds.md): pauses with a backlog start serial rounds | `TestKnownIssuePausesWithABacklogSerializeRounds` |
 | [N131](bugs/n131-liars-occupy-serial-turns.md): three liars delay receipts while members lack CPU time | `TestKnownIssueLiarsDelayReceiptsInSerialRounds` |
-| [Feigned demand](replica-tree.md#liars) starts replicas, or keeps a hot topic from them | `TestKnownIssueFourFeignedTopicsKeepAHotOneFromItsReplicas`, `TestKnownIssueReplicasWithoutRunningParentsLoadTheMembers` |
+| [Feigned demand](regional-replicas.md) starts replicas, and 32 hosts can keep a hot unsplit topic from them | none |
 | [N152](bugs/n152-late-header-bans-servers.md): a late header refuses lookups | `TestKnownIssueLateHeaderRefusesLookups` |
 | [A node behind a NAT pool](bugs/nat-pool-is-not-admitted.md) needs an invitation | `TestKnownIssueKeyBehindANATPoolIsNotAdmitted` |
 | [N82](bugs/n82-proxy-changes-the-topic.md): a proxy that cleans paths changes a plain client's topic | `TestKnownIssueProxyChangesTheTopicOfAPlainClient` |
