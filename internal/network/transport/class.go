@@ -72,6 +72,6 @@ type RequestProfile struct {
 	// Nothing else that its host sends can displace a binding request, and every refusal of one counts in Statistics.ShedWrites.
 	MinBindingSize int
 	// IsShort lets the goroutine that reads the socket run the handler. Such a handler may make calls and wait
-	// for its context. Before it blocks on anything else, it must call ReleaseReader.
+	// for its context. Before it blocks on anything else, it must call ReleaseReader, or have ClassRound.
 	IsShort bool
 }

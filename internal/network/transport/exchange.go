@@ -58,6 +58,8 @@ type exchange struct {
 	latest     envelope
 	held       fragmentSet
 	receivedAt time.Duration
+	// hasInlineTimeout applies inlineTimeout, also if the admission has lowered the class.
+	hasInlineTimeout bool
 }
 
 // receivePacket accounts for a datagram of the client.

@@ -14,6 +14,9 @@ const (
 	maxInlineSize = 8 << 10
 	// After a wait above maxInlineWait the socket can hold a backlog, whose higher classes must be dispatched first.
 	maxInlineWait = 5 * time.Millisecond
+	// After inlineTimeout in a handler of ClassRound, another goroutine reads the socket: any input of a seat can replay
+	// a log, sync a file or hash a whole state. Other classes have no timer, which would cost them the saved wakeup.
+	inlineTimeout = 20 * time.Millisecond
 )
 
 // canServeInline requires d.mutex.
@@ -31,6 +34,9 @@ func (d *dispatcher) serveInline() (isReader bool) {
 	d.nextInline = nil
 	d.mutex.Lock()
 	d.inlineRequest = &x.context
+	if x.hasInlineTimeout {
+		defer time.AfterFunc(inlineTimeout, func() { d.releaseReaderFrom(&x.context) }).Stop()
+	}
 	d.mutex.Unlock()
 
 	stack.Reserve()
@@ -51,6 +57,15 @@ func (d *dispatcher) releaseReader() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.inlineRequest != nil {
+		d.replaceReader()
+	}
+}
+
+// releaseReaderFrom is releaseReader if that handler is the one of request.
+func (d *dispatcher) releaseReaderFrom(request *requestContext) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.inlineRequest == request {
 		d.replaceReader()
 	}
 }

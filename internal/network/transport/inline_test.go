@@ -99,3 +99,27 @@ func TestRoundIsDispatchedBeforeABacklogOfShortLookups(t *testing.T) {
 		}
 	})
 }
+
+func TestBlockedShortHandlerDelaysOtherRequestsOnlyUntilTheInlineTimeout(t *testing.T) {
+	runVirtualTest(t, "blocked without ReleaseReader", func(t *testing.T) {
+		const blockedDuration, expectedDelay = 5 * time.Second, 20 * time.Millisecond
+		network, config := newVirtualNetwork(t, 0), configureServer()
+		config.GetProfile = getShortProfile
+		config.Handler = func(_ context.Context, _ netip.AddrPort, request []byte) []byte {
+			if transport.Class(request[0]) == transport.ClassRound {
+				time.Sleep(blockedDuration)
+			}
+			return request
+		}
+		client, server := network.startEndpoint(clientPort, transport.Config{}), network.startEndpoint(serverPort, config)
+		for range 3 {
+			startedAt := time.Now()
+			client.Send(server.Address(), makeClassRequest(transport.ClassRound, 0), transport.ClassRound)
+			_, err := client.Call(t.Context(), server.Address(), makeClassRequest(transport.ClassLookup, 0))
+			if delay := time.Since(startedAt) - roundTripTime; err != nil || delay != expectedDelay {
+				t.Errorf("delay=%v, error=%v, expected %v", delay, err, expectedDelay)
+			}
+			time.Sleep(blockedDuration)
+		}
+	})
+}
