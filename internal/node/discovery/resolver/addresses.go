@@ -37,6 +37,11 @@ func SampleAddresses(addresses []netip.AddrPort, count int) []netip.AddrPort {
 	return sampleElements(addresses, count, func(address *netip.AddrPort) netip.AddrPort { return *address })
 }
 
+// ShuffleAddresses permutes addresses randomly, in place.
+func ShuffleAddresses(addresses []netip.AddrPort) {
+	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
+}
+
 // SampleMembers returns the addresses of up to count of the members that serve reads, in random order.
 func SampleMembers(cohort *epoch.Cohort, count int) []netip.AddrPort {
 	return sampleElements(cohort.GetReadMembers(), count, func(member *epoch.Member) netip.AddrPort { return member.Address })
@@ -56,7 +61,9 @@ func sampleElements[Element any](elements []Element, count int, getAddress func(
 // FilterHints returns up to maxCount distinct addresses of hints. It omits those on a kind of network
 // that sender is not on itself, so that sender cannot direct requests there.
 func FilterHints(sender netip.AddrPort, hints []netip.AddrPort, maxCount int) (accepted []netip.AddrPort) {
-	for _, hint := range hints[:min(len(hints), maxCount)] {
+	hints = hints[:min(len(hints), maxCount)]
+	accepted = slices.Grow(accepted, len(hints))
+	for _, hint := range hints {
 		if isInScope(hint.Addr(), sender.Addr()) && !slices.Contains(accepted, hint) {
 			accepted = append(accepted, hint)
 		}

@@ -59,13 +59,17 @@ func (p packedReferral) unpack() referral {
 type referralTable struct {
 	mutex   sync.Mutex
 	entries map[epoch.CohortID]packedReferral
+	// storedSummary describes the referral file, or is nil. Resolver.saveLock guards it.
+	storedSummary referralSummary
 }
 
-func (t *referralTable) getReferral(id epoch.CohortID) referral {
+func (t *referralTable) getPacked(id epoch.CohortID) packedReferral {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.entries[id].unpack()
+	return t.entries[id]
 }
+
+func (t *referralTable) getReferral(id epoch.CohortID) referral { return t.getPacked(id).unpack() }
 
 // addMembers also drops the entries for which isObsolete holds.
 func (t *referralTable) addMembers(id epoch.CohortID, added []netip.AddrPort, isFromAuthority bool, isObsolete func(epoch.CohortID) bool) {
@@ -85,7 +89,7 @@ func (t *referralTable) addMembers(id epoch.CohortID, added []netip.AddrPort, is
 func (r *Resolver) AddReferrals(sender netip.AddrPort, referrals *message.Referrals) {
 	for i := range min(len(referrals.Cohorts), len(referrals.Members), message.MaxReferralCohortCount) {
 		members := FilterHints(sender, referrals.Members[i], message.MaxReferralCount)
-		if len(members) > 0 && len(r.referrals.getReferral(referrals.Cohorts[i]).trusted) == 0 {
+		if len(members) > 0 && r.referrals.getPacked(referrals.Cohorts[i]).trustedCount == 0 {
 			r.isDirty.Store(true)
 		}
 		r.referrals.addMembers(referrals.Cohorts[i], members, r.isAuthority(sender), r.isReferralObsolete)
@@ -108,11 +112,13 @@ func (r *Resolver) SampleKnownMembers(id epoch.CohortID, count int) []netip.Addr
 	if cohort := r.FindCachedCohort(id); cohort != nil {
 		return SampleMembers(cohort, count)
 	}
-	return SampleAddresses(r.referrals.getReferral(id).members, count)
+	members := r.referrals.getReferral(id).members // a new slice
+	ShuffleAddresses(members)
+	return members[:min(count, len(members))]
 }
 
 func (r *Resolver) hasTrustedMembers(id epoch.CohortID) bool {
-	return len(r.referrals.getReferral(id).trusted) > 0 || r.FindCachedCohort(id) != nil
+	return r.referrals.getPacked(id).trustedCount > 0 || r.FindCachedCohort(id) != nil
 }
 
 func (r *Resolver) sampleTrustedMembers(id epoch.CohortID, count int) []netip.AddrPort {
