@@ -40,6 +40,20 @@ func BenchmarkColdShard(b *testing.B) {
 			updateRandomTree()
 		}
 	})
+	for name, prefetchCount := range map[string]int{"GetAndUpdate": 0, "PrefetchGetAndUpdate": changeCount} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				tree, renewed := &trees[random.IntN(treeCount)], keys[random.IntN(leafCount-changeCount):][:changeCount]
+				tree.Prefetch(prefetchCount, func(index int) merkle.Key { return renewed[index] })
+				for _, key := range renewed {
+					if tree.Get(key) == nil {
+						b.Fatalf("key=%x is missing", key)
+					}
+				}
+				updateTree(tree, renewed)
+			}
+		})
+	}
 	b.Run("ProveRanks", func(b *testing.B) {
 		var ranks [rankCount]uint32
 		for b.Loop() {
