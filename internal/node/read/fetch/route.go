@@ -68,11 +68,12 @@ func (c *Client) planRouteUnder(header *epoch.HeaderView, topic record.TopicID) 
 		r.hints = c.loadHints(r)
 		r.sharedServers = c.listSharedServers(r)
 	}
-	r.holders = r.hints.listReplicas()
-	if !r.isSplit {
-		r.holders = append(r.holders, r.members...)
+	if r.isSplit {
+		r.holders = slices.Clone(r.hints.listReplicas())
+	} else {
+		r.holders = slices.Concat(r.hints.listReplicas(), r.members)
 	}
-	r.holders = resolver.SampleAddresses(r.holders, len(r.holders))
+	resolver.ShuffleAddresses(r.holders)
 	return r
 }
 

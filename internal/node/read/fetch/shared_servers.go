@@ -308,9 +308,9 @@ func markUnverifiedProof(err error) error {
 // appendDistinct returns a copy of addresses, followed by the other elements of added.
 func appendDistinct(addresses, added []netip.AddrPort) []netip.AddrPort {
 	addresses = slices.Clip(addresses)
-	for _, address := range added {
+	for index, address := range added {
 		if !slices.Contains(addresses, address) {
-			addresses = append(addresses, address)
+			addresses = append(slices.Grow(addresses, len(added)-index), address)
 		}
 	}
 	return addresses

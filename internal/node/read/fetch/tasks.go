@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"example.com/cohortnet/internal/network/stack"
 )
 
 // taskGroup runs the short tasks that outlast the lookup that started them.
@@ -27,6 +29,7 @@ func (g *taskGroup) startTask(timeout time.Duration, run func(context.Context)) 
 		return false
 	}
 	g.running.Go(func() {
+		stack.Reserve()
 		ctx, cancel := context.WithTimeout(g.ctx, timeout)
 		defer cancel()
 		run(ctx)

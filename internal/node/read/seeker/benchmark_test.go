@@ -98,3 +98,17 @@ func BenchmarkRoofline(b *testing.B) {
 		return certificate.Verify(claim)
 	})
 }
+
+// BenchmarkRemoteSample includes the servers. Each lookup runs on a new goroutine, as a request to the HTTP API does.
+func BenchmarkRemoteSample(b *testing.B) {
+	network := readnet.Start(b, readnet.Options{ProviderCount: 2_000, Depth: 1})
+	client := network.NewSeeker()
+	runBenchmark(b, "sample50", func() error {
+		finished := make(chan error)
+		go func() {
+			_, err := client.Sample(b.Context(), network.Topic, seeker.SampleOptions{Count: 50})
+			finished <- err
+		}()
+		return <-finished
+	})
+}
