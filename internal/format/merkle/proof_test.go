@@ -133,3 +133,19 @@ func TestKeysThatDifferOnlyInTheLastBit(t *testing.T) {
 	v.Tree = v.Update(merkle.Changes[struct{}]{first.Key: first, second.Key: second})
 	checkKeyProof(t, v, second.Key)
 }
+
+// A packed proof holds two branches per byte, so expanded subtrees would let a server demand millions of hashes.
+func TestProofExpandsOnlyThePathsOfItsLeaves(t *testing.T) {
+	const tagBranch, tagOpened = 1, 3
+	leaves := []*leaf{{Commitment: merkle.Commitment{Weight: 1}}, {Commitment: merkle.Commitment{Key: merkle.Key{0x80}, Weight: 1}}, {Commitment: merkle.Commitment{Key: merkle.Key{0xc0}, Weight: 1}}}
+	tree := merkle.Tree[struct{}]{}.Update(merkle.Changes[struct{}]{leaves[0].Key: leaves[0], leaves[1].Key: leaves[1], leaves[2].Key: leaves[2]})
+	pruneLeaf := func(l *leaf) []byte {
+		const tagPruned = 2
+		hash := merkle.HashLeaf(&l.Commitment)
+		return slices.Concat([]byte{tagPruned}, hash[:], []byte{1})
+	}
+	expanded := slices.Concat([]byte{tagBranch, tagOpened, tagBranch}, pruneLeaf(leaves[1]), pruneLeaf(leaves[2]))
+	if merkle.VerifyRanks(tree.Root(), []uint32{0}, []merkle.Commitment{leaves[0].Commitment}, expanded) == nil {
+		t.Error("a proof with a branch that leads to no opened leaf verified")
+	}
+}

@@ -131,8 +131,22 @@ func (p *ManifestProposal) DecodeReports(maxLength int) (reports []snapshot.Inde
 	if limit := len(encoded) + len(encoded)/100 + 64; len(p.Compressed) > limit {
 		return nil, fmt.Errorf("%w: manifest proposal has compressedLength=%d, limit is %d", codec.ErrMalformed, len(p.Compressed), limit)
 	}
-	err = codec.Decode(encoded, &reports)
-	return reports, err
+	// One byte of a shard table becomes a whole entry, so decoding ends at the first report with one.
+	var items []codec.RawItem
+	if err := codec.Decode(encoded, &items); err != nil {
+		return nil, err
+	}
+	for index, item := range items {
+		var report snapshot.IndexProof
+		if err := codec.Decode(item, &report); err != nil {
+			return nil, err
+		}
+		if report.Summary.Tree != nil {
+			return nil, fmt.Errorf("%w: manifest proposal has a shard table in the report at index=%d", codec.ErrMalformed, index)
+		}
+		reports = append(reports, report)
+	}
+	return reports, nil
 }
 
 // ComputeDigest returns the message that the sender signs with its identity key.
