@@ -8,7 +8,7 @@ import (
 	"strings"
 )
 
-// Flags is the provider's own statement about the address in a record of format version 2.
+// Flags is the provider's own statement about a record of format version 2.
 type Flags uint8
 
 const (
@@ -16,9 +16,12 @@ const (
 	FlagDefaultAddress Flags = 1 << iota
 	// FlagReachable is set if the node has found that address reachable. It requires FlagDefaultAddress.
 	FlagReachable
+	// FlagUnconfirmed is set if the node resumed the content from its disk before the authorities had ruled out a later write.
+	FlagUnconfirmed
 )
 
 func (f Flags) isValid() bool {
+	f &^= FlagUnconfirmed
 	return f == 0 || f == FlagDefaultAddress || f == FlagDefaultAddress|FlagReachable
 }
 
@@ -33,7 +36,7 @@ func (r Record) Flags() Flags {
 // IsReachable reports whether the provider gave addresses, or found its default address reachable.
 // In format version 1, a sole address with the form of a default address counts as unreachable.
 func (r Record) IsReachable() bool {
-	if flags := r.Flags(); flags != 0 {
+	if flags := r.Flags(); flags&FlagDefaultAddress != 0 {
 		return flags&FlagReachable != 0
 	}
 	parts, _ := r.splitSections()

@@ -58,7 +58,7 @@ type Disk struct {
 	Changed int64 `cbor:"ChangedAt,omitempty"`
 	// Unverified is Known at the time when the state was published although a later write could exist, or 0.
 	Unverified int64 `cbor:"UnverifiedSince,omitempty"`
-	// ActiveAt is the latest issue time that was signed in StateCurrent.
+	// ActiveAt is the latest issue time that was signed in StateCurrent. That record overrides every earlier write.
 	ActiveAt int64 `cbor:",omitempty"`
 	// IsCopy is set for a copy of the node's file, which is likely to be a backup.
 	IsCopy bool `cbor:",omitempty"`
@@ -68,6 +68,8 @@ type Disk struct {
 	IsTracked bool `cbor:",omitempty"`
 	// IsRequestUndated is set if the stored request has no version, and so can be later than any renewal.
 	IsRequestUndated bool `cbor:"MayLackRenewals,omitempty"`
+	// LocalRequestedAt is the time of such a request on the unmeasured clock, or 0.
+	LocalRequestedAt int64 `cbor:",omitempty"`
 }
 
 // Facts holds what a Resolver needs to know besides the versions.
@@ -160,6 +162,9 @@ func (r *Resolver) ObserveRecord(facts Facts, own *OwnRecord, shard *snapshot.Ma
 	}
 	r.hasGap, r.isConclusive = shard.HasGap, !shard.HasGap && (own != nil || facts.Now+2*epoch.ClockAllowance < currentAt+facts.MaxLease)
 	r.state, r.err, r.base, r.isListed = StateAwaitingDirectory, nil, cmp.Or(r.Unverified, r.Known), r.isConclusive && own != nil && own.IsLive(facts.Now)
+	if own != nil && !own.IsWithdrawal() && InferFlags(own.Record)&record.FlagUnconfirmed == 0 && !r.isAmbiguous(facts) {
+		r.ActiveAt = max(r.ActiveAt, own.IssuedAt())
+	}
 	// Any other record can come from a run that has published an outdated state without the authorities.
 	if r.isConclusive && r.Unverified == 0 && (own == nil || own.IssuedAt() <= r.ActiveAt) {
 		r.ObserveDirectory(message.WriteHistory{})
@@ -199,12 +204,14 @@ func (r *Resolver) Advance(facts Facts) (effects Effects) {
 			*version = facts.Now
 		}
 	}
-	switch isAmbiguous := r.renewedAt > 0 && facts.HasStoredRequest; {
+	// The unmeasured clock can be wrong, so it only ends the wait for silent authorities.
+	isRequestLater := r.LocalRequestedAt >= r.renewedAt-epoch.ClockAllowance && r.LocalRequestedAt <= facts.StartedAt+epoch.ClockAllowance
+	switch isAmbiguous := r.isAmbiguous(facts) && !(isRequestLater && facts.HasDirectoryTimedOut); {
 	case r.state == StateCurrent:
 	case r.state == StateReadingCohort:
 		return effects
 	case !facts.HasAdvertisement:
-		r.confirmState()
+		r.Confirm()
 	case r.history != nil:
 		effects = r.applyHistory(facts)
 	case r.state.PublishesSaved() || r.isConclusive && !isAmbiguous:
@@ -218,6 +225,9 @@ func (r *Resolver) Advance(facts Facts) (effects Effects) {
 	}
 	return effects
 }
+
+// isAmbiguous reports whether the cohort's record can precede or follow the stored request.
+func (r *Resolver) isAmbiguous(facts Facts) bool { return r.renewedAt > 0 && facts.HasStoredRequest }
 
 func (r *Resolver) publishUnconfirmed(isAmbiguous bool) {
 	if !r.isConclusive {
@@ -252,7 +262,8 @@ func (r *Resolver) applyHistory(facts Facts) (effects Effects) {
 	withdrawnAt, changedAt, latest := r.history.WithdrawnAt, r.history.ChangedAt, r.history.GetLatest()
 	// Versions after Unverified build on content that can be outdated, so they do not count.
 	saved, changed := min(r.Saved, r.base), min(r.Changed, cmp.Or(r.Unverified, r.Changed))
-	effects.DropsRequest = latest > max(r.base, changed)
+	overriddenAt := r.ActiveAt - 2*epoch.ClockAllowance
+	saved, effects.DropsRequest = max(saved, overriddenAt), latest > max(r.base, changed, overriddenAt)
 	switch {
 	case withdrawnAt <= saved && changedAt <= max(saved, changed):
 		if r.checkAge(facts, r.history.RememberedSince) {
@@ -277,18 +288,12 @@ func (r *Resolver) applyHistory(facts Facts) (effects Effects) {
 		effects.DropsSaved, effects.WithdrawnAt, r.Saved = true, withdrawnAt, max(r.Saved, withdrawnAt)
 	}
 	r.Known = max(r.Known, latest)
-	r.confirmState()
+	r.Confirm()
 	return effects
 }
 
-func (r *Resolver) confirmState() { r.state, r.err, r.Unverified = StateCurrent, nil, 0 }
-
-// ObserveReceipt takes the receipt for a request. isIndependent is set if its content owes nothing to the stored state.
-func (r *Resolver) ObserveReceipt(isIndependent bool) {
-	if isIndependent || r.Unverified == 0 {
-		r.confirmState()
-	}
-}
+// Confirm enters StateCurrent. Call it with the receipt for a request whose content owes nothing to the stored state.
+func (r *Resolver) Confirm() { r.state, r.err, r.Unverified = StateCurrent, nil, 0 }
 
 // ObserveSignature must be called for each record that the provider signs while version is that of its latest content.
 func (r *Resolver) ObserveSignature(version, issuedAt int64) {

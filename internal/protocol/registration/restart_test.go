@@ -63,7 +63,7 @@ func (c restartCase) resolve(t *testing.T) int64 {
 	}
 	var own *OwnRecord
 	if c.held > 0 {
-		content := record.Content{IssuedAt: startTime, ExpiresAt: startTime + 1, ChangedAt: c.held}
+		content := record.Content{IssuedAt: startTime, ExpiresAt: startTime + 1, ChangedAt: c.held, Flags: record.FlagUnconfirmed}
 		if c.isHeldWithdrawal {
 			content.ExpiresAt = startTime
 		}
@@ -91,7 +91,7 @@ func (c restartCase) resolve(t *testing.T) int64 {
 	return 0
 }
 
-// Every order of the five versions is tried. Equal versions denote the same request.
+// The cohort's record is unconfirmed, so the directory counts. Every order of the five versions is tried. Equal versions denote the same request.
 func TestHighestContentVersionWins(t *testing.T) {
 	const versionCount = 6
 	for index := range int64(versionCount * versionCount * versionCount * versionCount * versionCount * 4) {

@@ -3,13 +3,28 @@ package registration
 import (
 	"cmp"
 	"slices"
+
+	"example.com/cohortnet/internal/format/record"
 )
 
 // This file has all that the records of format version 1 need, which are the only ones under protocol version 3.
 
-// pendingRequestBit is set in the issue time of such a record if a later request was pending. Without a content
-// version, nothing else tells a renewal that the disk has missed from a later write of the same content.
-const pendingRequestBit = 4
+// Such a record has no flags, so the low bits of its issue time stand in.
+const (
+	defaultAddressBit = 1 << iota
+	unconfirmedBit
+	// pendingRequestBit is set if a later request was pending. Without a content version, nothing
+	// else tells a renewal that the disk has missed from a later write of the same content.
+	pendingRequestBit
+)
+
+// InferFlags returns the flags of signed, or those in its issue time. Releases before protocol version 3 set those at random.
+func InferFlags(signed record.Record) record.Flags {
+	if signed.IsVersion2() {
+		return signed.Flags()
+	}
+	return record.Flags(signed.IssuedAt()&defaultAddressBit | signed.IssuedAt()&unconfirmedBit<<1)
+}
 
 // selectFormat chooses the latest record format that all owners admit, of which any can be nil.
 // A later format waits for the next write, so an activation spreads its changes like renewals.
@@ -39,8 +54,15 @@ func (r *Registration) SetPendingRequest(isPending bool) { r.hasPendingRequest =
 
 // selectIssueTime returns the issue time for the next record of w, which is earliest or just after it.
 func (r *Registration) selectIssueTime(w *write, earliest int64) int64 {
-	isPending := r.hasPendingRequest || r.queued != nil || w == r.renewal
-	for r.isVersion1 && r.content.content.ChangedAt != 0 && (earliest&pendingRequestBit != 0) != isPending {
+	flags := int64(r.content.content.Flags)
+	if w == r.renewal {
+		flags = int64(InferFlags(*r.listed))
+	}
+	bits := flags&defaultAddressBit | flags>>1&unconfirmedBit
+	if r.hasPendingRequest || r.queued != nil || w == r.renewal {
+		bits |= pendingRequestBit
+	}
+	for r.isVersion1 && r.content.content.ChangedAt != 0 && earliest%(2*pendingRequestBit) != bits {
 		earliest++
 	}
 	return earliest

@@ -125,9 +125,11 @@ func (p *restartingProvider) resolvePeriodically() {
 	if p.restart.NeedsCohort() {
 		p.readOwnRecord()
 	}
-	if p.restart.NeedsDirectory() && s.directory.isReachableFrom(p.endpoint) && p.getLocalTime() >= p.startedAt+2*blockInterval {
+	if p.restart.NeedsDirectory() && p.restart.State() != registration.StateReadingCohort && s.directory.isReachableFrom(p.endpoint) && p.getLocalTime() >= p.startedAt+2*blockInterval {
 		times := s.directory.ledger.FindWriteTimes(record.GetPublicKey(p.key), p.history.topic)
-		p.provableVersion = max(p.provableVersion, times.GetLatest())
+		if times.GetLatest() > p.restart.ActiveAt {
+			p.provableVersion = max(p.provableVersion, times.GetLatest())
+		}
 		p.restart.ObserveDirectory(message.WriteHistory{WriteTimes: times})
 	}
 	previous := p.restart.State()
@@ -196,7 +198,10 @@ func (p *restartingProvider) applyContent() {
 		p.history.stopTrying()
 	}
 	p.applied, p.content, p.isStopped = content, *content, false
-	requireSuccess(p.registration.SetContent(*content))
+	if p.restart.State() != registration.StateCurrent && content.Capacity > 0 && (content == p.saved || p.isRequestStored) {
+		p.content.Flags = record.FlagUnconfirmed
+	}
+	requireSuccess(p.registration.SetContent(p.content))
 	p.requestTicket()
 }
 
@@ -217,7 +222,9 @@ func (p *restartingProvider) observeConfirmation(confirmation *registration.Conf
 	if p.request == nil || confirmation.Record.ChangedAt() != p.request.ChangedAt {
 		return
 	}
-	p.restart.ObserveReceipt(!p.isRequestStored)
+	if !p.isRequestStored {
+		p.restart.Confirm()
+	}
 	if p.request.Capacity > 0 {
 		p.saved, p.restart.Saved = p.request, p.request.ChangedAt
 	}

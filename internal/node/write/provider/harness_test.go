@@ -140,6 +140,8 @@ type harness struct {
 	// isSlotBound follows the granted ticket requests and releases for the topic.
 	isSlotBound       atomic.Bool
 	changeReportCount atomic.Int32
+	// historyQueryCount counts the requests for the directory's latest write, even lost ones.
+	historyQueryCount atomic.Int32
 	// areReportsLost drops the responses to reports of changes, and areReportsDown the requests.
 	areReportsLost, areReportsDown atomic.Bool
 	// areReceiptsLost drops the responses to submissions.
@@ -164,6 +166,9 @@ type link struct {
 
 func (l link) Call(ctx context.Context, to netip.AddrPort, request []byte) ([]byte, error) {
 	isAuthority, changedAt := to == l.network.Genesis.Authorities[0].Address, findReportedTime(request)
+	if rpc.FindWithdrawal.Matches(request) {
+		l.historyQueryCount.Add(1)
+	}
 	if l.isOffline.Load() || isAuthority && l.isDirectoryDown.Load() || !isAuthority && l.isCohortDown.Load() ||
 		l.areLookupsDown.Load() && rpc.Pin.Matches(request) || l.areProofsDown.Load() && rpc.ProveKey.Matches(request) ||
 		l.areReportsDown.Load() && changedAt > 0 || l.maxRequestLength.Load() > 0 && int64(len(request)) > l.maxRequestLength.Load() {

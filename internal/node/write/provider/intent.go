@@ -29,6 +29,10 @@ type Advertisement struct {
 	Lease time.Duration
 }
 
+func (a *Advertisement) hasOperator() bool {
+	return slices.ContainsFunc(a.Endorsements, record.Endorsement.HasOperator)
+}
+
 // intent is the content of one request. It is immutable once validated.
 type intent struct {
 	Topic string

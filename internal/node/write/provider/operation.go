@@ -25,7 +25,8 @@ type operation struct {
 	// applyChange holds the updates of this run to resumed content, or is nil.
 	applyChange func(*Advertisement)
 	// version is the content version. It is 0 until the clock is measured and, for a resumed operation, the state publishes requests.
-	version int64
+	// localRequestedAt is the time of the request on a clock that need not be measured.
+	version, localRequestedAt int64
 	// isChange is set if an older copy of the data directory can have other content. isRepeated is set if the previous request has saved the same.
 	isChange, isRepeated bool
 	startedAt            time.Time
@@ -59,6 +60,7 @@ func (w *worker) addOperation(next *intent, applyChange func(*Advertisement)) *o
 		return previous
 	}
 	added := newOperation(next)
+	added.localRequestedAt = w.provider.config.Clock.Now().UnixMilli()
 	added.isRepeated, w.state.lastRequest = w.state.lastRequest == w.state.saved && next.equals(w.state.saved), next
 	isReconciled := w.state.State().PublishesRequests()
 	added.isIndependent = applyChange == nil || previous != nil && previous.isIndependent
@@ -127,7 +129,9 @@ func (w *worker) confirmOperation(confirmed *operation, confirmation *Confirmati
 		w.state.saved, w.state.Saved = confirmed.intent, confirmed.version
 	}
 	for _, o := range w.state.operations[:count] {
-		w.state.ObserveReceipt(o.isIndependent)
+		if o.isIndependent {
+			w.state.Confirm()
+		}
 		switch {
 		case o.origin != confirmed.origin:
 			o.err = w.newNotSavedError(ErrSuperseded)

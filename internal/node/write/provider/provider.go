@@ -27,6 +27,7 @@ import (
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/node/discovery/clock"
 	"example.com/cohortnet/internal/node/discovery/enrollment"
@@ -191,6 +192,10 @@ func (p *Provider) Close() {
 // first, the error is a *NotSavedError and the provider keeps trying. If ctx has
 // ended already, nothing changes.
 func (p *Provider) Advertise(ctx context.Context, topic string, advertisement Advertisement) (*Confirmation, error) {
+	// startOperation needs the network's version. Before version 4, the record would omit the endorsement.
+	for advertisement.hasOperator() && p.config.Resolver.GetLatestHeader() == nil && p.ctx.Err() == nil && request.Sleep(ctx, pollInterval) == nil {
+		p.directory.refreshHeaders()
+	}
 	return p.applyIntent(ctx, topic, &advertisement, nil)
 }
 
@@ -234,7 +239,7 @@ func (p *Provider) startOperation(ctx context.Context, requested *intent, applyC
 	switch {
 	case err != nil:
 		return nil, nil, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
-	case next.isAdvertisement() && slices.ContainsFunc(next.Advertisement.Endorsements, record.Endorsement.HasOperator) && p.lacksVersion(epoch.Version4):
+	case next.isAdvertisement() && next.Advertisement.hasOperator() && p.lacksVersion(epoch.Version4):
 		return nil, nil, fmt.Errorf("%w: an endorsement with an operator name requires protocol_version=%d", ErrInvalidArgument, epoch.Version4)
 	case ctx.Err() != nil:
 		return nil, nil, fmt.Errorf("registration is unchanged: topic=%q: %w", requested.Topic, ctx.Err())

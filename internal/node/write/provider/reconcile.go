@@ -3,10 +3,8 @@ package provider
 import (
 	"cmp"
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -123,33 +121,36 @@ func (w *worker) recoverIntent(signed record.Record) (*intent, error) {
 			Addresses: content.Addresses, Tags: content.Tags, Capacity: content.Capacity, Payload: content.Payload,
 			Endorsements: content.Endorsements, Lease: time.Duration(signed.Lease()) * time.Millisecond,
 		}
-		isDefault := content.Flags&record.FlagDefaultAddress != 0
-		if !signed.IsVersion2() {
-			// Without flags, an address is the default one if the node has had it, or if nothing else has changed in the node's own file.
-			address := record.ParseDefaultAddress(content.Addresses)
-			isDefault = address.IsValid() && (address == w.grant.PublicAddress || address == w.provider.config.GetPublicAddress())
-			for _, stored := range []*intent{s.saved, s.findStoredRequest()} {
-				if stored.yieldsVersion1Record(signed, address) && (isDefault || !s.IsCopy || !stored.usesPublicAddress()) {
-					return new(*stored), nil
-				}
-			}
-		}
-		if isDefault {
+		if w.hasDefaultAddress(signed) {
 			recovered.Advertisement.Addresses = nil
+		}
+	}
+	// Format 1 omits the endorsements with an operator name.
+	removeOperators := func(a *Advertisement) {
+		a.Endorsements = record.Content{Endorsements: a.Endorsements}.ConvertToVersion1().Endorsements
+	}
+	for _, stored := range []*intent{s.saved, s.findStoredRequest()} {
+		if !signed.IsVersion2() && stored.isAdvertisement() && stored.changeAdvertisement(removeOperators).equals(recovered) {
+			return new(*stored), nil
 		}
 	}
 	return recovered.validate(w.provider.getParameters())
 }
 
-// yieldsVersion1Record reports whether i, which may be nil, has the content of signed if publicAddress is the default address.
-func (i *intent) yieldsVersion1Record(signed record.Record, publicAddress netip.AddrPort) bool {
-	if !i.isAdvertisement() {
-		return false
+// hasDefaultAddress relies on an issue time only for an unknown address. A known one can be in a record of a release that marked none.
+func (w *worker) hasDefaultAddress(signed record.Record) bool {
+	s, stored, address := &w.state, w.grant.PublicAddress, record.ParseDefaultAddress(signed.Addresses())
+	isExplicit := func(i *intent) bool {
+		return i.isAdvertisement() && slices.Equal(i.Advertisement.Addresses, signed.Addresses())
 	}
-	content := i.buildContent(0, publication{address: publicAddress}).ConvertToVersion1()
-	content.Network, content.Topic = signed.Network(), signed.Topic()
-	assembled, err := record.Assemble(signed.Provider(), content, [ed25519.SignatureSize]byte{})
-	return err == nil && assembled.HasSameContent(signed)
+	switch {
+	case signed.IsVersion2():
+	case !address.IsValid() || isExplicit(s.saved) || isExplicit(s.getLatestIntent()):
+		return false
+	case s.usesPublicAddress() && (address == stored || !stored.IsValid() && !s.IsTracked), !s.IsTracked && address == w.provider.config.GetPublicAddress():
+		return true
+	}
+	return registration.InferFlags(signed)&record.FlagDefaultAddress != 0
 }
 
 // applyEffects changes the content of the state. adopted is that of the provider's own record, or nil.

@@ -1,6 +1,7 @@
 package provider
 
 import (
+	"cmp"
 	"slices"
 
 	"example.com/cohortnet/internal/format/record"
@@ -33,7 +34,7 @@ func decodeState(stored storedIntent) topicState {
 	if !isSaved {
 		resumed := newOperation(stored.Intent)
 		resumed.isResumed, resumed.isStored, resumed.needsWrite, resumed.isChange, resumed.version = true, true, false, true, stored.RequestVersion
-		s.operations = []*operation{resumed}
+		resumed.localRequestedAt, s.operations = stored.LocalRequestedAt, []*operation{resumed}
 	} else if stored.Intent.isAdvertisement() {
 		s.saved = stored.Intent
 	}
@@ -43,7 +44,7 @@ func decodeState(stored storedIntent) topicState {
 		if isSaved {
 			s.Saved = stored.Since
 		}
-		s.ActiveAt = s.Saved
+		s.ActiveAt = min(s.Saved, cmp.Or(s.Unverified, s.Saved))
 	}
 	if s.saved != nil {
 		s.Saved, s.Known = max(s.Saved, 1), max(s.Known, 1)
@@ -55,14 +56,17 @@ func decodeState(stored storedIntent) topicState {
 // encodeState returns the content of the topic's file, or the zero value if the topic has ended.
 func (s *topicState) encodeState() storedIntent {
 	stored := storedIntent{Intent: s.saved, IsSaved: true, Disk: s.Disk, WithdrawnAt: s.withdrawnAt, ReportedAt: s.reportedAt, MayBeReleased: s.mayBeReleased}
-	stored.Known, stored.Since, stored.IsRequestUndated = s.getHighestVersion(), max(s.getHighestVersion(), s.ActiveAt), false
+	stored.Known, stored.Since = s.getHighestVersion(), max(s.getHighestVersion(), s.ActiveAt)
+	stored.IsRequestUndated, stored.LocalRequestedAt = false, 0
 	if s.hasIndependentRequest() {
 		stored.Unverified = 0
 	}
 	switch latest := s.getLatestOperation(); {
 	case latest != nil:
 		stored.Intent, stored.IsSaved, stored.Previous, stored.RequestVersion = latest.intent, false, s.saved, latest.version
-		stored.IsRequestUndated = latest.version == 0 && (s.IsRequestUndated || !latest.isStoredRequest())
+		if latest.version == 0 && (s.IsRequestUndated || !latest.isStoredRequest()) {
+			stored.IsRequestUndated, stored.LocalRequestedAt = true, latest.localRequestedAt
+		}
 		if s.IsCopy && latest.isIndependent {
 			stored.Previous, stored.Saved, stored.IsCopy = nil, 0, false // The file then holds nothing that the copy has supplied.
 		}

@@ -225,7 +225,12 @@ func (w *worker) applyContent(target *intent) {
 	if target == w.applied && version == w.appliedVersion && (w.appliedPublic == w.public || !target.usesPublicAddress()) {
 		return
 	}
-	if err := w.core.SetContent(target.buildContent(version, w.public)); err != nil {
+	content := target.buildContent(version, w.public)
+	// The flag stays until the content changes, because clearing it would be a change of every provider when the authorities return.
+	if o := w.state.findOperation(target); w.state.State() != registration.StateCurrent && target.isAdvertisement() && (o == nil || !o.isIndependent) {
+		content.Flags |= record.FlagUnconfirmed
+	}
+	if err := w.core.SetContent(content); err != nil {
 		panic("provider: a validated intent cannot be signed: " + err.Error())
 	}
 	w.applied, w.appliedVersion, w.appliedPublic = target, version, w.public
