@@ -70,6 +70,8 @@ type Peer struct {
 	addressTracker *address.Tracker
 	provider       *provider.Provider
 	advertised     chan struct{}
+	// translationCheck is the latest one, or nil. Listing the interfaces takes system calls.
+	translationCheck atomic.Pointer[translationCheck]
 
 	// Set in ModeServe.
 	member        *member.Service

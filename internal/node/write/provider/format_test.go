@@ -48,6 +48,9 @@ func TestFlagsFollowTheAddressAndItsReachability(t *testing.T) {
 				t.Fatalf("content=%+v, expected flags=%d and changedAt=%d", actual, expected, version)
 			}
 		}
+		requireFlags(reachableFlags)
+		h.isBehindNAT.Store(true)
+		requireFlags(record.FlagDefaultAddress)
 		h.isReachable.Store(true)
 		requireFlags(reachableFlags)
 
@@ -82,7 +85,7 @@ func TestRecordFormatFollowsTheProtocolVersionWithoutALapse(t *testing.T) {
 		h.network.ProtocolVersion = epoch.Version4
 		h.network.StartEpoch(5*time.Second, nil, []int{0, 1, 2, 3})
 		// One renewal precedes the activation, the next finds the header, and the third has the new format.
-		if content := h.requireCapacity(1, 2*defaultLease); content.ChangedAt == 0 || content.Flags != record.FlagDefaultAddress {
+		if content := h.requireCapacity(1, 2*defaultLease); content.ChangedAt == 0 || content.Flags != record.FlagDefaultAddress|record.FlagReachable {
 			t.Fatalf("content=%+v two leases after the activation, expected format 2", content)
 		}
 		h.requireNoError(h.advertiseContent(endorsed))

@@ -135,6 +135,8 @@ type harness struct {
 	// unitLimit, if positive, makes the authority refuse larger tickets. If it is negative, the authority refuses all.
 	unitLimit             atomic.Int32
 	isBanned, isReachable atomic.Bool
+	// isBehindNAT makes the authority observe another port, and the members none.
+	isBehindNAT atomic.Bool
 	// maxRequestLength, if positive, drops longer requests.
 	maxRequestLength atomic.Int64
 	// isSlotBound follows the granted ticket requests and releases for the topic.
@@ -171,6 +173,7 @@ func (l link) Call(ctx context.Context, to netip.AddrPort, request []byte) ([]by
 	}
 	if l.isOffline.Load() || isAuthority && l.isDirectoryDown.Load() || !isAuthority && l.isCohortDown.Load() ||
 		l.areLookupsDown.Load() && rpc.Pin.Matches(request) || l.areProofsDown.Load() && rpc.ProveKey.Matches(request) ||
+		l.isBehindNAT.Load() && rpc.ObserveAddress.Matches(request) ||
 		l.areReportsDown.Load() && changedAt > 0 || l.maxRequestLength.Load() > 0 && int64(len(request)) > l.maxRequestLength.Load() {
 		return nil, waitForTimeout(ctx)
 	}
@@ -233,7 +236,9 @@ func (h *harness) rewriteCheckIn(requestFrame, responseFrame []byte) ([]byte, er
 	if err := errors.Join(requestErr, err); err != nil {
 		return responseFrame, nil //nolint:nilerr // the caller handles the frame
 	}
-	response.Reachable = h.isReachable.Load()
+	if response.Reachable = h.isReachable.Load(); h.isBehindNAT.Load() {
+		response.ObservedAddress = netip.AddrPortFrom(response.ObservedAddress.Addr(), response.ObservedAddress.Port()+1)
+	}
 	switch ticket, unitLimit := request.Ticket, h.unitLimit.Load(); {
 	case h.isBanned.Load():
 		response.Outcome, response.Ticket, response.ExpiresAt = message.OutcomeBanned, nil, 0

@@ -261,12 +261,18 @@ func TestAdvertisementBeyondBandwidthBudgetIsRefusedUntilWithdrawal(t *testing.T
 	advertiseTopic("second", 0, nil)
 }
 
-// The authorities test only the address of a serving node.
-func TestOnlyADefaultAddressThatTheAuthoritiesReachIsReachable(t *testing.T) {
+func TestDefaultAddressIsReachableUnlessTheAuthoritiesObserveAnother(t *testing.T) {
 	t.Parallel()
 	network := testnet.Start(t, testnet.Options{})
-	providing := network.AddPeer(func(config *node.Config) { config.Mode = node.ModeProvide })
-	for peer, expected := range map[*node.Peer]bool{network.Peers[0]: true, providing: false} {
+	addProvider := func(publicAddress netip.AddrPort) *node.Peer {
+		return network.AddPeer(func(config *node.Config) { config.Mode, config.PublicAddress = node.ModeProvide, publicAddress })
+	}
+	for peer, expected := range map[*node.Peer]bool{
+		network.Peers[0]:              true,
+		addProvider(netip.AddrPort{}): true,
+		addProvider(netip.MustParseAddrPort("127.0.0.1:7000")):   true,
+		addProvider(netip.MustParseAddrPort("127.0.0.250:7000")): false,
+	} {
 		testnet.WaitUntil(t, testnet.Timeout, "the record states the reachability", func() bool {
 			saved, err := peer.Advertise(testnet.NewContext(t), topic, provider.Advertisement{})
 			return err == nil && saved.Record.Flags() != 0 && saved.Record.IsReachable() == expected
