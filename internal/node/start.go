@@ -154,10 +154,7 @@ func (p *Peer) startProvider() (err error) {
 	}
 	p.provider, err = provider.New(provider.Config{
 		Genesis: config.Genesis, Key: config.Keys.Identity, Client: p.client, Resolver: p.resolver, Clock: p.clock.Coarse(),
-		RequestTicket: p.admission.RequestTicket, ReleaseTicket: p.admission.ReleaseTicket, ReportChange: p.admission.ReportChange, FindWithdrawal: p.admission.FindWithdrawal,
-		RequestLongTicket: p.admission.RequestLongTicket,
-		GetAdmissionError: func() error { return p.admission.Status().Err },
-		FindRecord:        p.seeker.FindRecord, GetPublicAddress: p.getPublicAddress, FindReachability: p.findReachability,
+		Authorities: p.admission, FindRecord: p.seeker.FindRecord, GetPublicAddress: p.getPublicAddress, FindReachability: p.findReachability,
 		BandwidthBudget: cmp.Or(config.BandwidthBudget, DefaultBandwidthBudget), IsBudgetFixed: config.BandwidthBudget != 0,
 		FS: config.FS, Directory: config.getPath(registrationDirectory), OnWrite: config.OnWrite, Logger: config.Logger,
 	})

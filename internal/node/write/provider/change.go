@@ -67,7 +67,7 @@ func (w *worker) reportChange() {
 	}
 	changedAt := w.attemptedAt
 	w.startTask(&w.changeTask, func(ctx context.Context) error {
-		return w.provider.config.ReportChange(ctx, w.topic, changedAt)
+		return w.provider.config.Authorities.ReportChange(ctx, w.topic, changedAt)
 	}, func(err error) {
 		if err == nil {
 			w.state.reportedAt = changedAt

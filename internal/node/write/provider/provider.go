@@ -24,7 +24,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"example.com/cohortnet/internal/format/epoch"
-	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/network/request"
@@ -90,15 +89,7 @@ type Config struct {
 	// BandwidthBudget, in bit/s, paces the escalations, unless they need more. If IsBudgetFixed is set, Advertise then fails.
 	BandwidthBudget int
 	IsBudgetFixed   bool
-	// RequestTicket, ReleaseTicket, ReportChange and FindWithdrawal are the methods of enrollment.Client.
-	RequestTicket func(ctx context.Context, topic record.TopicID, unitCount int) (*epoch.Ticket, error)
-	// RequestLongTicket, if not nil, replaces RequestTicket for leases of at least epoch.LongLease.
-	RequestLongTicket func(ctx context.Context, topic record.TopicID, unitCount int) (*epoch.Ticket, error)
-	ReleaseTicket     func(ctx context.Context, topic record.TopicID, withdrawnAt int64) error
-	ReportChange      func(ctx context.Context, topic record.TopicID, changedAt int64) error
-	FindWithdrawal    func(ctx context.Context, topic record.TopicID, startTimestamp, knownAt int64) (message.WriteHistory, error)
-	// GetAdmissionError returns the error of the latest check-in. It can be outdated, so a ticket request confirms a ban.
-	GetAdmissionError func() error
+	Authorities     *enrollment.Client
 	// FindRecord is seeker.Seeker.FindRecord.
 	FindRecord func(ctx context.Context, topic record.TopicID, provider record.PublicKey) (*record.Record, *snapshot.ManifestEntry, error)
 	// GetPublicAddress returns the peer's external address, or the zero value while it is unknown.
@@ -154,7 +145,7 @@ func New(config Config) (*Provider, error) {
 		workers:      map[record.TopicID]*worker{},
 		dropReasons:  map[record.TopicID]error{},
 	}
-	p.directory = &directoryCache{provider: p}
+	p.directory = &directoryCache{Resolver: config.Resolver, provider: p}
 	intents, err := p.store.loadIntents(p.getParameters())
 	if err != nil {
 		return nil, err
@@ -276,14 +267,6 @@ func (p *Provider) checkTopicCount(next *intent) error {
 		return ErrNotAdvertised
 	}
 	return fmt.Errorf("%w: topic_slot_count=%d", ErrTopicLimit, p.getParameters().TopicSlotCount)
-}
-
-func (p *Provider) wakeWorkers() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for _, w := range p.workers {
-		w.wake()
-	}
 }
 
 // getStartTimestamp returns the time of New on the corrected clock.

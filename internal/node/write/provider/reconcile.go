@@ -65,7 +65,7 @@ func (w *worker) startDirectoryRead() {
 	startTimestamp, knownAt := p.getStartTimestamp(), cmp.Or(w.state.Unverified, w.state.Known)
 	var history message.WriteHistory
 	w.startTask(&w.directoryTask, func(ctx context.Context) (err error) {
-		if history, err = p.config.FindWithdrawal(ctx, w.topic, startTimestamp, knownAt); err != nil {
+		if history, err = p.config.Authorities.FindWithdrawal(ctx, w.topic, startTimestamp, knownAt); err != nil {
 			return fmt.Errorf("ask the authorities for a later write: %w", err)
 		}
 		return nil

@@ -63,14 +63,17 @@ func (i *intent) hasLeaseBelow(lease int64) bool {
 	return i.isAdvertisement() && i.Advertisement.Lease.Milliseconds() < lease
 }
 
-// selectTicketRequest returns the request for a ticket that admits the leases of the saved, the running and the latest intent.
-func (w *worker) selectTicketRequest() func(context.Context, record.TopicID, int) (*epoch.Ticket, error) {
-	config := &w.provider.config
-	hasShortLease := w.state.saved.hasLeaseBelow(epoch.LongLease) || w.state.getLatestIntent().hasLeaseBelow(epoch.LongLease) || !w.core.HasLongLeases()
-	if hasShortLease || config.RequestLongTicket == nil {
-		return config.RequestTicket
+// startTicketTask requests a ticket that admits the leases of the saved, the running and the latest intent.
+func (w *worker) startTicketTask(t *task, unitCount int, handleResult func(*epoch.Ticket, error)) {
+	requestTicket := w.provider.config.Authorities.RequestLongTicket
+	if w.state.saved.hasLeaseBelow(epoch.LongLease) || w.state.getLatestIntent().hasLeaseBelow(epoch.LongLease) || !w.core.HasLongLeases() {
+		requestTicket = w.provider.config.Authorities.RequestTicket
 	}
-	return config.RequestLongTicket
+	var ticket *epoch.Ticket
+	w.startTask(t, func(ctx context.Context) (err error) {
+		ticket, err = requestTicket(ctx, w.topic, unitCount)
+		return err
+	}, func(err error) { handleResult(ticket, err) })
 }
 
 // isTicketAging reports whether the ticket should be replaced before a renewal has to wait for that.
@@ -104,11 +107,11 @@ func (w *worker) isReclaimDue(now int64) bool { return w.reclaimAt > 0 && now >=
 // isBanned reports whether the authorities have refused the latest ticket request because of a ban.
 func (w *worker) isBanned() bool { return errors.Is(w.ticketTask.err, enrollment.ErrBanned) }
 
-// mayBeBanned reports whether a ticket request must confirm a ban, or find its end.
+// mayBeBanned reports whether a ticket request must confirm a ban, which the latest check-in can have reported, or find its end.
 func (w *worker) mayBeBanned() bool {
 	config := &w.provider.config
 	header := config.Resolver.GetLatestHeader()
-	return w.isBanned() || header != nil && header.IsBanned(record.GetPublicKey(config.Key)) || errors.Is(config.GetAdmissionError(), enrollment.ErrBanned)
+	return w.isBanned() || header != nil && header.IsBanned(record.GetPublicKey(config.Key)) || errors.Is(config.Authorities.Status().Err, enrollment.ErrBanned)
 }
 
 // updateTicket makes the directory follow the state: an advertisement holds a ticket, and a withdrawal releases it.
@@ -144,12 +147,7 @@ func (w *worker) requestSpareUnits(now int64) {
 		return
 	}
 	w.spareRetryAt = now + p.getParameters().MaxLease/2
-	var ticket *epoch.Ticket
-	requestTicket := w.selectTicketRequest()
-	w.startTask(&w.spareTask, func(ctx context.Context) (err error) {
-		ticket, err = requestTicket(ctx, w.topic, unitCount)
-		return err
-	}, func(err error) {
+	w.startTicketTask(&w.spareTask, unitCount, func(ticket *epoch.Ticket, err error) {
 		if err == nil && int(ticket.UnitCount) >= unitCount {
 			w.setTicket(ticket)
 			w.spareRetryAt = 0
@@ -171,12 +169,7 @@ func (w *worker) startTicketRequest(unitCount int, blocked *operation) bool {
 	isSlotBeingReleased := p.hasWorker(func(other *worker) bool {
 		return other != w && other.state.withdrawnAt > other.releasedAt && !other.state.getLatestIntent().isAdvertisement()
 	})
-	var ticket *epoch.Ticket
-	requestTicket := w.selectTicketRequest()
-	w.startTask(&w.ticketTask, func(ctx context.Context) (err error) {
-		ticket, err = requestTicket(ctx, w.topic, unitCount)
-		return err
-	}, func(err error) {
+	w.startTicketTask(&w.ticketTask, unitCount, func(ticket *epoch.Ticket, err error) {
 		switch {
 		case err == nil:
 			w.setTicket(ticket)
@@ -238,7 +231,7 @@ func (w *worker) startTicketRelease() {
 		statedAt = 0
 	}
 	w.startTask(&w.releaseTask, func(ctx context.Context) error {
-		return w.provider.config.ReleaseTicket(ctx, w.topic, statedAt)
+		return w.provider.config.Authorities.ReleaseTicket(ctx, w.topic, statedAt)
 	}, func(err error) {
 		// A banned key has no slots.
 		if err == nil || errors.Is(err, enrollment.ErrBanned) {
