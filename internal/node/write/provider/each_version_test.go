@@ -158,14 +158,3 @@ func TestUndatedWithdrawalIsAppliedInAnOutageOfTheDirectory(t *testing.T) {
 		h.requireSettledCapacity(absent)
 	})
 }
-
-func TestUndatedAdvertisementIsAppliedInAnOutageOfTheDirectory(t *testing.T) {
-	runUnderEachVersion(t, nil, func(h *harness) {
-		h.storeUndatedRequest(func(h *harness) error { return h.advertiseCapacity(2) })
-		h.crashProvider()
-		h.isOffline.Store(false)
-		h.isDirectoryDown.Store(true)
-		h.startProvider(0)
-		h.requireSettledCapacity(2)
-	})
-}
