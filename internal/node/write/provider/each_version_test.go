@@ -158,3 +158,17 @@ func TestUndatedWithdrawalIsAppliedInAnOutageOfTheDirectory(t *testing.T) {
 		h.requireSettledCapacity(absent)
 	})
 }
+
+// The whole network's clock was fast when the file was written.
+func TestVersionsFromAFastClockDelayNoWriteAndWithdrawNothing(t *testing.T) {
+	runUnderEachVersion(t, limitLease, func(h *harness) {
+		h.requireNoError(h.advertiseCapacity(1))
+		h.crashProvider()
+		h.requireNoError(provider.AgeStore(h.getRegistrationDirectory(), &h.Genesis().Parameters, -2*time.Hour))
+		h.startProvider(0)
+		h.requireCapacity(1, defaultLease)
+		h.requireNoError(h.advertiseCapacity(2))
+		h.restartProvider()
+		h.requireSettledCapacity(2)
+	})
+}
