@@ -21,6 +21,8 @@ const (
 	// nearRoundTrip covers one region. Within shortRoundTrip, a hedge or an extra round trip costs little.
 	nearRoundTrip  = 65 * time.Millisecond
 	shortRoundTrip = 45 * time.Millisecond
+	// The round trips within a wide region exceed the shortest one by up to regionSpread, and reach maxRegionRoundTrip.
+	regionSpread, maxRegionRoundTrip = 30 * time.Millisecond, 86 * time.Millisecond
 	// Behind a queue of more than maxQueueDelay, near servers would look distant. One late reply cannot raise the estimate that far.
 	maxQueueDelay = 40 * time.Millisecond
 	// targetNearCount near replicas allow a triple hedge after one has failed. With fewer than minNearCount, a lookup would wait for a distant ballot.
@@ -92,9 +94,14 @@ func (c *Client) startResample(r *route, server netip.AddrPort) {
 	})
 }
 
+// computeRegionLimit returns the longest round trip to a server that is probably in the client's region.
+func computeRegionLimit(paths request.Paths) time.Duration {
+	return min(max(paths.Nearest+regionSpread, nearRoundTrip), maxRegionRoundTrip)
+}
+
 // computeNearLimit returns the longest round trip that is about as good as the shortest one.
 func computeNearLimit(paths request.Paths) time.Duration {
-	return max(nearRoundTrip, paths.Nearest+paths.Nearest/4)
+	return max(computeRegionLimit(paths), paths.Nearest+paths.Nearest/4)
 }
 
 // isUniform reports whether any server is near enough.
@@ -178,10 +185,14 @@ func (p *prober) needsCandidates(r *route) bool {
 // classifyServers ignores the servers whose last response failed. In the lookup that learns of new replicas, a busy one does not count as near.
 func (p *prober) classifyServers(r *route) (nearCount int, unmeasured []netip.AddrPort) {
 	// A small sample can miss the client's own region, so only a large one makes a distant server near.
-	nearLimit := nearRoundTrip
-	if paths := p.client.Engine().GetPaths(); paths.PeerCount >= message.MaxReferralCount {
-		nearLimit = computeNearLimit(paths)
+	paths := p.client.Engine().GetPaths()
+	if paths.PeerCount >= message.MaxReferralCount {
+		return p.classifyServersWithin(r, computeNearLimit(paths))
 	}
+	return p.classifyServersWithin(r, computeRegionLimit(paths))
+}
+
+func (p *prober) classifyServersWithin(r *route, nearLimit time.Duration) (nearCount int, unmeasured []netip.AddrPort) {
 	hasGrown := time.Since(r.hints.grownAt) < DefaultTimeout/2
 	for _, server := range r.listPinServers() {
 		switch state := p.client.Engine().GetPeer(server); {
@@ -241,7 +252,7 @@ func (p *prober) sendWave(ctx context.Context, r *route, wave []netip.AddrPort, 
 		if len(r.holders) > 0 {
 			recordCapacity(engine, server, capacity)
 		}
-		if time.Since(sentAt) > nearRoundTrip {
+		if time.Since(sentAt) > computeRegionLimit(engine.GetPaths()) {
 			return // The next wave may still find a near server.
 		}
 		p.cache.AddServer(server) // It can refer to the members of other topics.
@@ -270,10 +281,17 @@ func recordCapacity(engine *request.Engine, server netip.AddrPort, capacity *mes
 	}
 }
 
-// measureServers probes those of servers that have no round trip, and returns once the near ones have had time to answer.
+// measureServers probes those of servers that have never answered or seem distant, which a queue may have caused.
+// It returns once the near ones have had time to answer.
 func (p *prober) measureServers(ctx context.Context, topic record.TopicID, servers []netip.AddrPort) {
 	r := &route{topic: topic, members: servers}
 	_, unmeasured := p.classifyServers(r)
+	engine := p.client.Engine()
+	for _, server := range servers {
+		if state := engine.GetPeer(server); !state.IsAvoided() && (state.RoundTrip > computeNearLimit(engine.GetPaths()) || state.HasFailed && state.ReplyTime == 0) {
+			unmeasured = append(unmeasured, server)
+		}
+	}
 	if len(unmeasured) == 0 {
 		return
 	}

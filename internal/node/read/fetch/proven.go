@@ -28,13 +28,11 @@ const (
 // startDraw replaces the proven replicas of r in the background, if they are old or too few of its servers are near.
 func (c *Client) startDraw(r *route, server netip.AddrPort) {
 	hints := c.hints.getHints(r.topic)
-	if hints.replicas.Count == 0 || time.Since(hints.drawStartedAt) < minDrawInterval {
+	if hints.replicas.Count == 0 && !r.isSplit || time.Since(hints.drawStartedAt) < minDrawInterval {
 		return
 	}
 	isDue := hints.pinCount > 1 && time.Since(hints.provenAt) > provenLifetime
-	// Referrals to one distant region make all round trips look alike.
-	canImprove := hints.resampleCount <= maxResampleCount && (c.prober.isUseful() || r.replicaSet.CountRegions() > 1 && c.getRegion(r.replicaSet) < 0)
-	if nearCount, _ := c.prober.classifyServers(r); !isDue && (nearCount > minNearCount || !canImprove) {
+	if !isDue && !c.needsRegion(r) && (hints.resampleCount > maxResampleCount || !c.prober.isUseful() || c.hasNearServers(r)) {
 		return
 	}
 	hints.drawStartedAt = time.Now()
@@ -44,8 +42,7 @@ func (c *Client) startDraw(r *route, server netip.AddrPort) {
 			return
 		}
 		r := c.planRoute(r.topic)
-		nearCount, _ := c.prober.classifyServers(r)
-		if r.replicaSet == nil || !isDue && nearCount > minNearCount {
+		if r.replicaSet == nil || !isDue && !c.needsRegion(r) && c.hasNearServers(r) {
 			return
 		}
 		replicaCount := max(r.hints.replicas.Count, r.replicaSet.BaseCount)
@@ -55,8 +52,25 @@ func (c *Client) startDraw(r *route, server netip.AddrPort) {
 		}
 		c.hints.setReplicas(r.topic, resolver.ReplicaSample{Addresses: drawn[:min(len(drawn), message.MaxReferralCount)], Count: replicaCount})
 		c.hints.setProven(r.topic, drawn, time.Now())
-		c.prober.measureServers(ctx, r.topic, drawn[:min(len(drawn), max(provenProbeCount, 2*r.countMissingNear(nearCount)))])
+		c.prober.measureServers(ctx, r.topic, drawn[:min(len(drawn), max(provenProbeCount, 2*(targetNearCount-c.countRegionalServers(r))))])
 	})
+}
+
+func (c *Client) hasNearServers(r *route) bool {
+	nearCount, _ := c.prober.classifyServers(r)
+	return nearCount > minNearCount
+}
+
+// countRegionalServers returns the number of servers of r that are probably in the client's region. Unlike
+// prober.classifyServers, it does not take the servers of one distant region for near because no other has answered.
+func (c *Client) countRegionalServers(r *route) int {
+	nearCount, _ := c.prober.classifyServersWithin(r, computeRegionLimit(c.engine.GetPaths()))
+	return nearCount
+}
+
+// needsRegion reports whether the servers of r are in other regions than the client, and a measurement of the regions is due.
+func (c *Client) needsRegion(r *route) bool {
+	return r.replicaSet.CountRegions() > 1 && !time.Now().Before(c.getLocation().expiresAt) && c.countRegionalServers(r) <= minNearCount
 }
 
 // setProven keeps the first of replicas, which no server has chosen, through later referrals.

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"math/rand/v2"
@@ -18,22 +19,32 @@ import (
 const (
 	// A region's round trip is the second shortest to regionProbeCount of its hosts, because a liar can be listed in a region where it is not.
 	regionProbeCount = 4
-	// A client measures the regions again after regionLifetime, or after regionRetryInterval if none was near.
-	regionLifetime, regionRetryInterval = 30 * time.Minute, 2 * time.Minute
+	// A client measures the regions again after regionLifetime. If none was near, a queue or a loss may have hidden its own, so it
+	// does so after minDrawInterval, and then after regionBackoffFactor times the previous interval.
+	regionLifetime      = 30 * time.Minute
+	regionBackoffFactor = 3
+
+	unknownRoundTrip time.Duration = math.MaxInt64
 )
 
 // regionLocation is the region that a client has measured to be nearest. It is immutable.
 type regionLocation struct {
+	// region is -1 if no host has answered.
 	region    int
 	expiresAt time.Time
+	// retryInterval is the lifetime of a location that is not near, and otherwise 0.
+	retryInterval time.Duration
 }
+
+// getLocation returns an expired location before the first measurement.
+func (c *Client) getLocation() *regionLocation { return cmp.Or(c.location.Load(), &regionLocation{}) }
 
 // getRegion returns the client's region in set, or -1 if that needs a measurement.
 func (c *Client) getRegion(set *resolver.ReplicaSet) int {
 	if set.CountRegions() == 1 {
 		return set.ListRegions(-1)[0]
 	}
-	if location := c.location.Load(); location != nil && time.Now().Before(location.expiresAt) && set.HasRegion(location.region) {
+	if location := c.getLocation(); time.Now().Before(location.expiresAt) && set.HasRegion(location.region) {
 		return location.region
 	}
 	return -1
@@ -61,35 +72,51 @@ func (c *Client) locateRegion(ctx context.Context, set *resolver.ReplicaSet, hol
 	if region := c.getRegion(set); region >= 0 {
 		return region
 	}
-	nearest, roundTrips := c.guessRegion(set), slices.Repeat([]time.Duration{math.MaxInt64}, len(set.Lists))
-	if nearest >= 0 {
-		roundTrips[nearest] = c.measureRegion(ctx, set, nearest, holders)
+	nearest, roundTrip := -1, unknownRoundTrip
+	if guessed := c.guessRegion(set); guessed >= 0 {
+		nearest, roundTrip = c.findNearestRegion(ctx, set, []int{guessed}, holders)
 	}
-	if nearest < 0 || roundTrips[nearest] > nearRoundTrip {
-		var measurements sync.WaitGroup
-		for _, region := range set.ListRegions(-1) {
-			measurements.Go(func() { roundTrips[region] = c.measureRegion(ctx, set, region, holders) })
-		}
-		measurements.Wait()
+	if roundTrip > computeRegionLimit(c.engine.GetPaths()) {
+		nearest, roundTrip = c.findNearestRegion(ctx, set, set.ListRegions(-1), holders)
 	}
-	location := &regionLocation{slices.Index(roundTrips, slices.Min(roundTrips)), time.Now().Add(regionLifetime)}
-	switch roundTrip := roundTrips[location.region]; {
-	case roundTrip == math.MaxInt64:
-		return -1
-	case roundTrip > 2*nearRoundTrip:
-		location.expiresAt = time.Now().Add(regionRetryInterval)
+	location := &regionLocation{region: nearest, expiresAt: time.Now().Add(regionLifetime)}
+	if roundTrip > computeRegionLimit(c.engine.GetPaths()) {
+		location.retryInterval = min(max(regionBackoffFactor*c.getLocation().retryInterval, minDrawInterval), regionLifetime)
+		location.expiresAt = time.Now().Add(location.retryInterval)
 	}
 	c.location.Store(location)
-	return location.region
+	return nearest
 }
 
-// measureRegion returns the round trip to region, or math.MaxInt64. It prefers hosts that are measured already.
-func (c *Client) measureRegion(ctx context.Context, set *resolver.ReplicaSet, region int, holders []netip.AddrPort) time.Duration {
-	hosts, _ := set.FetchCandidates(ctx, c.config.Resolver.Lists(), region, 0, resolver.MaxBaseCount, holders...) // Without them, the region is not selected.
+// findNearestRegion returns the one of regions with the shortest round trip, or -1 and unknownRoundTrip. All probes
+// leave together, so that a queue of the client delays them equally.
+func (c *Client) findNearestRegion(ctx context.Context, set *resolver.ReplicaSet, regions []int, holders []netip.AddrPort) (region int, roundTrip time.Duration) {
+	pageCtx, cancel := context.WithTimeout(ctx, limitToHalf(ctx, MaxTimeout))
+	defer cancel()
+	hosts, roundTrips := make([][]netip.AddrPort, len(regions)), make([]time.Duration, len(regions))
+	var tasks sync.WaitGroup
+	for index, region := range regions {
+		tasks.Go(func() {
+			hosts[index], _ = set.FetchCandidates(pageCtx, c.config.Resolver.Lists(), region, 0, resolver.MaxBaseCount, holders...) // Without them, the region is not selected.
+		})
+	}
+	tasks.Wait()
+	for index := range regions {
+		tasks.Go(func() { roundTrips[index] = c.measureRegion(ctx, hosts[index]) })
+	}
+	tasks.Wait()
+	if roundTrip = slices.Min(roundTrips); roundTrip == unknownRoundTrip {
+		return -1, roundTrip
+	}
+	return regions[slices.Index(roundTrips, roundTrip)], roundTrip
+}
+
+// measureRegion returns the round trip to the region of hosts, or unknownRoundTrip. It reuses only the near ones of earlier round trips.
+func (c *Client) measureRegion(ctx context.Context, hosts []netip.AddrPort) time.Duration {
 	var roundTrips []time.Duration
 	var unmeasured []netip.AddrPort
 	for _, host := range resolver.SampleAddresses(hosts, len(hosts)) {
-		if roundTrip := c.engine.GetPeer(host).RoundTrip; roundTrip > 0 {
+		if roundTrip := c.engine.GetPeer(host).RoundTrip; roundTrip > 0 && roundTrip <= computeRegionLimit(c.engine.GetPaths()) {
 			roundTrips = append(roundTrips, roundTrip)
 		} else {
 			unmeasured = append(unmeasured, host)
@@ -104,7 +131,7 @@ func (c *Client) measureRegion(ctx context.Context, set *resolver.ReplicaSet, re
 		}
 	})
 	if slices.Sort(roundTrips); len(roundTrips) < min(2, max(len(hosts), 1)) {
-		return math.MaxInt64
+		return unknownRoundTrip
 	}
 	return roundTrips[min(1, len(roundTrips)-1)]
 }
