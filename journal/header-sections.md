@@ -98,6 +98,7 @@ so those keys could have supplied a current cohort's seat keys. That rule now ne
 
 ## Open
 
-- A watch without a prior lookup of its topic, and a clock that falls back on members, fetch the whole header before the descriptor: one more round trip.
+[header-review.md](header-review.md) has the faults that a review found in this design.
+
+- A watch of a topic whose root cohort a running seeker has no proof of, and a clock that falls back on members, fetch the whole header before the descriptor: one more round trip.
 - A seeker of more than eight topics with stripes gets a proof with most pins.
-- An authority that restarts over an hour after the activation no longer has that header. A new seeker of an earlier release then reports `no_header`.

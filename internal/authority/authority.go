@@ -169,6 +169,9 @@ func (a *Authority) startServices(ctx context.Context) error {
 	a.presence = newPresenceTable(config.Genesis, probeClient)
 	a.runs = newRunTable(config.Genesis.Parameters.GetAbsenceTimeout())
 	a.publisher = newPublisher(config.Genesis, client, mux, config.Logger)
+	if err := a.publisher.loadActivation(config.Directory); err != nil {
+		config.Logger.Warn("ignoring the stored activation header", "error", err)
+	}
 	a.offers = newOfferSender(client, a.publisher.resolver.Lists())
 	a.engine, err = a.startEngine(consensus.Config{
 		Genesis:            config.Genesis,

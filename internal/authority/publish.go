@@ -46,6 +46,8 @@ type publisher struct {
 	resolver *resolver.Resolver
 	// publishedGeneration belongs to publishHeaders. The resolver can hold a later header, which a peer reported.
 	publishedGeneration uint64
+	// activationPath is the file of saveActivation.
+	activationPath string
 	// cohorts holds the health of the published cohorts, if MonitorCohorts runs.
 	cohorts health.CohortMonitor
 
@@ -89,6 +91,8 @@ func (a *Authority) publishNewHeaders(ctx context.Context, l *ledger.Ledger) {
 			a.config.Logger.Warn("header not published", "error", err)
 		} else if err != nil {
 			panic(fmt.Sprintf("directory: the ledger produced an invalid header: %v", err))
+		} else if err := p.saveActivation(&signed); err != nil {
+			a.config.Logger.Warn("activation header not stored", "error", err)
 		}
 	}
 	p.publishedGeneration = latest.Generation

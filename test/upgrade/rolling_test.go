@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"os/exec"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -18,7 +17,6 @@ import (
 	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/network/request"
-	"example.com/cohortnet/internal/testing/testnet"
 )
 
 const (
@@ -59,20 +57,10 @@ func TestRunningNetworkUpgradesWithoutAFailedLookup(t *testing.T) {
 		isActivating.Store(index+1 == certificate.ComputeQuorumSize(authorityCount))
 		n.run("authority", "set", "--dir", n.getPath("authority-%d", index), fmt.Sprint("protocol_version=", epoch.ProtocolVersion))
 	}
-	testnet.WaitUntil(t, stepTimeout, "the authorities activate the current protocol version", func() bool {
-		var status struct {
-			ProtocolVersion int `json:"protocol_version"`
-		}
-		requireNoError(t, json.Unmarshal(n.runUntilSuccess("authority", "status", "--json", "--dir", n.getPath("authority-0")), &status))
-		return status.ProtocolVersion == epoch.ProtocolVersion
-	})
+	n.waitForActivation()
 	time.Sleep(handoverDuration)
 	checkDocuments(t, n.binaryPath, n.directory)
-	for _, arguments := range [][]string{{"list", splitTopic}, {"sample", smallTopic}, {"doctor"}} {
-		if _, err := runCommand(t, releasedBinaryPath, append(arguments, n.getGenesisFlag())...); err == nil || !strings.Contains(err.Error(), epoch.ErrUpgradeRequired.Error()) {
-			t.Errorf("the released %q: err=%v, expected a failure that says %q", arguments[0], err, epoch.ErrUpgradeRequired)
-		}
-	}
+	n.checkUpgradeMessages(releasedBinaryPath)
 }
 
 // startLookups compares listings by new seekers of binaryPath with expected, until stop is called.

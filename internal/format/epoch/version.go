@@ -26,6 +26,9 @@ const Version4 = 4
 // HasVersion4 reports whether the cohorts that h lists, and their replicas, follow the rules of Version4.
 func (h *Header) HasVersion4() bool { return h.ProtocolVersion >= Version4 }
 
+// ActivatesVersion4 reports whether h is the last header that earlier releases can verify; see SelectDigest.
+func (h *Header) ActivatesVersion4() bool { return h.HasVersion4() && !h.HasSections }
+
 // VersionRange is the protocol versions that a release runs. The zero value is MinProtocolVersion alone.
 type VersionRange struct {
 	_        struct{} `cbor:",toarray"`

@@ -73,7 +73,7 @@ func (l *Liar) pollAccomplice(request *message.PinRequest) *message.PinResponse 
 	if !isCached {
 		var newest *snapshot.IndexProof
 		for _, accomplice := range sources.listLiars() {
-			polled := queryOwnPeer(accomplice, rpc.Poll, &message.PinRequest{Topic: request.Topic})
+			polled := queryOwnPeer(accomplice, rpc.Poll, &message.PinRequest{Topic: request.Topic, Padding: new(message.HeaderQuery).EncodeAsPadding()})
 			if polled != nil && polled.Proof != nil && (newest == nil || polled.Proof.Certificate.Checkpoint.Timestamp > newest.Certificate.Checkpoint.Timestamp) {
 				source, newest = accomplice, polled.Proof
 			}
@@ -84,7 +84,7 @@ func (l *Liar) pollAccomplice(request *message.PinRequest) *message.PinResponse 
 		return nil
 	}
 	unpadded := *request
-	unpadded.Padding = nil
+	unpadded.Padding = new(message.HeaderQuery).EncodeAsPadding()
 	if response := queryOwnPeer(source, rpc.Poll, &unpadded); response != nil && response.Proof != nil {
 		return response
 	}

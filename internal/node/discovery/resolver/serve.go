@@ -39,6 +39,9 @@ func (r *Resolver) handleResolve(ctx context.Context, _ netip.AddrPort, request 
 	case r.IsEarlierRelease(request.Padding) && r.GetLatestHeader().HasSections:
 		// The last header that the client can verify tells it to upgrade.
 		activation := r.activation.Load()
+		if activation != nil && request.Topic != nil && r.now() >= activation.ExpiresAt {
+			activation = nil // A lookup would report only the expiry.
+		}
 		if activation == nil && r.GetLatestGeneration() > request.KnownGeneration {
 			return nil, ErrEarlierRelease
 		}
@@ -54,6 +57,16 @@ func (r *Resolver) handleResolve(ctx context.Context, _ netip.AddrPort, request 
 		r.attachDescriptor(ctx, *request.Descriptor, response)
 	}
 	return response, nil
+}
+
+// RestoreActivation verifies signed, the header that activated epoch.Version4, and serves it to earlier releases without caching it.
+func (r *Resolver) RestoreActivation(signed *epoch.SignedHeader) error {
+	view := signed.View()
+	err := r.config.Genesis.VerifyWholeView(view)
+	if err == nil {
+		r.activation.Store(view)
+	}
+	return err
 }
 
 // IsEarlierRelease reports whether a request with padding is from a release before epoch.Version4, on a network that has since activated it.

@@ -51,7 +51,7 @@ func (r *Resolver) addView(view *epoch.HeaderView, activeAt int64) (*epoch.Heade
 	if err != nil {
 		return nil, err
 	}
-	if header := getHeader(cached); header != nil && header.HasVersion4() && !header.HasSections && !r.isLookupOnly {
+	if header := getHeader(cached); header != nil && header.ActivatesVersion4() && !r.isLookupOnly {
 		r.activation.Store(cached)
 	}
 	if isFirst {

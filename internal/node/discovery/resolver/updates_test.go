@@ -239,6 +239,14 @@ func TestEarlierReleaseGetsTheHeaderThatActivatedVersion4(t *testing.T) {
 				t.Errorf("headers=%v, expected only generation=%d", response.Headers, activation.Header.Generation)
 			}
 		}
+		time.Sleep(time.Until(time.UnixMilli(activation.Header.ExpiresAt)))
+		client := rpc.NewClient(&f.network, f.Genesis.NetworkID())
+		if response, err := rpc.Resolve.Call(t.Context(), client, memnet.GetAddress(0), &message.ResolveRequest{}); err != nil || len(response.Headers) != 1 {
+			t.Errorf("response=%v, err=%v, expected the expired header", response, err)
+		}
+		if _, err := rpc.Resolve.Call(t.Context(), client, memnet.GetAddress(0), &message.ResolveRequest{Topic: &f.SplitTopic}); !errors.Is(err, rpc.ErrUnavailable) {
+			t.Errorf("err=%v for a lookup after the header's expiry, expected ErrUnavailable", err)
+		}
 	})
 }
 

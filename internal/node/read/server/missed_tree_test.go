@@ -25,7 +25,7 @@ func TestReplicaLoadsMissedVersionFromPinWithoutHashes(t *testing.T) {
 		client := rpc.NewClient(nil, network.Genesis.NetworkID())
 		query := &message.FetchRanksRequest{Topic: network.Topic, IsCompact: true}
 		for index := range readnet.MemberCount {
-			polled, err := rpc.Poll.DecodeResponse(network.ServeRequest(t.Context(), index, rpc.Poll.EncodeRequest(client, &message.PinRequest{Topic: network.Topic})))
+			polled, err := rpc.Poll.DecodeResponse(network.ServeRequest(t.Context(), index, rpc.Poll.EncodeRequest(client, &message.PinRequest{Topic: network.Topic, Padding: new(message.HeaderQuery).EncodeAsPadding()})))
 			if err == nil && polled.Proof != nil {
 				query.Proof, query.TreeRoot = polled.Proof.OmitHashes(), polled.Proof.Summary.Tree.Root()
 			}

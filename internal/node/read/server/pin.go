@@ -32,7 +32,7 @@ func (s *Service) handlePin(ctx context.Context, client netip.AddrPort, request 
 		return nil, errNoHeader
 	}
 	s.inspectReplicas(request.Topic, &view, 0)
-	if view.proof != nil && view.proof.Certificate.Checkpoint.IsVersion4 && s.config.Resolver.IsEarlierRelease(request.Padding) {
+	if s.isUndecodable(view.proof, request) {
 		return nil, resolver.ErrEarlierRelease
 	}
 	response := &message.PinResponse{Proof: view.proof, Capacity: view.describeCapacity()}
@@ -68,6 +68,11 @@ func (s *Service) handleListVersions(ctx context.Context, client netip.AddrPort,
 	return list, nil
 }
 
+// isUndecodable reports whether proof, which can be nil, has a format that the release of the client lacks.
+func (s *Service) isUndecodable(proof *snapshot.IndexProof, request *message.PinRequest) bool {
+	return proof != nil && proof.Certificate.Checkpoint.IsVersion4 && s.config.Resolver.IsEarlierRelease(request.Padding)
+}
+
 // isRedundant reports whether proof is not complete, and the client holds one that is as new or still fresh.
 func isRedundant(proof *snapshot.IndexProof, request *message.PinRequest, now int64) bool {
 	return request.KnownTimestamp >= min(proof.Certificate.Checkpoint.Timestamp, now-epoch.MaxSnapshotAge) && !proof.IsComplete(now)
@@ -80,6 +85,9 @@ func (s *Service) handlePoll(ctx context.Context, client netip.AddrPort, request
 	response := &message.PinResponse{}
 	if proof, isHeld := s.config.Member.GetIndexProof(request.Topic); isHeld && !request.IsKnown(proof) {
 		response.Proof = proof
+	}
+	if s.isUndecodable(response.Proof, request) {
+		return nil, resolver.ErrEarlierRelease
 	}
 	s.completePoll(request, response)
 	return response, nil
