@@ -15,7 +15,7 @@ as superseded authorities and as a user of the older programs. Each fault has a 
 | An unsigned announcement of 167 bytes cost 7 ms | It named 2,048 stripe sets without sending them, and the receiver hashed each | Each added element needs a section: 1 µs | `TestDifferenceCannotAddElementsWithoutSections` |
 | An honest server was banned for "proof lacks its header" | The seeker had skipped the header: a concurrent watch had replaced the view with the omitted sections, or the server had missed a change of the authorities | A response with a header is unverifiable, not invalid. A liar gains what withholding gives it | `TestServerIsBlamedOnlyIfItOmitsTheHeaderOfItsSnapshot` |
 | An honest peer was banned for a false descriptor (also in the third release) | `SearchDescriptor` blamed the first peer of a chain of referrals for the response of the last | The sender is blamed | `TestFalseDescriptorBlamesItsSenderAndNotTheReferrer` |
-| A first watch fetched the whole header | Its first proof named no topic | It locates the topic. The median first poll of 80 in five regions fell from about 690 to 410 ms of virtual time | `TestFirstPollNeedsNoWholeHeader` |
+| A first watch fetched the whole header | Its first proof named no topic | It locates the topic. The median first poll of 80 in five regions fell from 680 to 410 ms of virtual time | `TestFirstPollNeedsNoWholeHeader` |
 
 A forged difference still costs 0.2, 0.3 or 0.8 ms at 16, 72 or 256 cohorts, against the 0.5 ms that `announce` is billed. The timings are single runs of 100 calls on a busy machine.
 
