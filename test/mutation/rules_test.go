@@ -84,7 +84,8 @@ func listRules() []rule {
 		{"no fence precedes an extension", override("fence", "witness.getHighestExtension", "return 0"), ""},
 		{"a fence is synced", override("fence", "witness.recordPromise", "return nil"), ""},
 
-		{"shard reports are verified", override("manifest", "reportPool.verifyReports", "return nil"), noFaults + `, "SplitThreshold": 4, "TopicCount": 1` + attackWith(`"Action": "manifest", "Content": "forged"`)},
+		{"whole shard reports are verified", override("manifest", "reportPool.verifyReports", "return nil"), ""},
+		{"aggregated shard reports are verified", override("manifest", "reportPool.verifyAggregate", "return nil"), noFaults + `, "SplitThreshold": 4, "TopicCount": 1` + attackWith(`"Action": "manifest", "Content": "forged"`)},
 		{"an overdue write is flagged", override("mempool", "Pool.IsIncomplete", "return false"), censorship},
 		{"providers escalate", overlay.PrependStatements("internal/protocol/registration", "Registration.escalateWrite", "return"), censorship},
 		{"a stall is flagged", override("mempool", "Pool.hasStalled", "return false"), ""},

@@ -57,11 +57,9 @@ func VerifyAggregate(claims []Claim, aggregate Signature) error {
 
 // subtractSignatures returns sum without signatures, which must be valid.
 func subtractSignatures(sum *g1Point, signatures []Signature) *g1Point {
-	const signBit = 0x20 // of the y coordinate, in the compressed form
 	points := []*g1Point{sum}
 	for _, signature := range signatures {
-		signature[0] ^= signBit
-		points = append(points, signature.decompress())
+		points = append(points, signature.decompress().Negate())
 	}
 	return sumG1(points)
 }

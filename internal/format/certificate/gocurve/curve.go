@@ -63,6 +63,9 @@ func (p *G1) Multiply(coefficient [16]byte) *G1 {
 	return &G1{*new(gnark.G1Affine).ScalarMultiplication(&p.point, new(big.Int).SetBytes(coefficient[:]))}
 }
 
+// Negate returns the inverse of p.
+func (p *G1) Negate() *G1 { return &G1{*new(gnark.G1Affine).Neg(&p.point)} }
+
 // HashToG1 implements hash_to_curve of RFC 9380. It panics if domain exceeds 255 bytes.
 func HashToG1(message []byte, domain string) *G1 {
 	point, err := gnark.HashToG1(message, []byte(domain))

@@ -30,6 +30,7 @@ func TestOperationsMatchBlst(t *testing.T) {
 		key, expectedKey := DecodeG2(publicKey), blstcurve.DecodeG2(publicKey)
 		requireEqual(t, "Multiply", hash.Multiply(coefficient).Compress(), expectedHash.Multiply(coefficient).Compress())
 		requireEqual(t, "SumG1", SumG1([]*G1{hash, hash}).Compress(), blstcurve.SumG1([]*blstcurve.G1{expectedHash, expectedHash}).Compress())
+		requireEqual(t, "Negate", hash.Negate().Compress(), expectedHash.Negate().Compress())
 		requireEqual(t, "empty SumG1", SumG1(nil).Compress(), blstcurve.SumG1(nil).Compress())
 		requireEqual(t, "DeserializeG2", DeserializeG2(expectedKey.Serialize()).Serialize(), expectedKey.Serialize())
 

@@ -77,6 +77,9 @@ func (p *G1) Multiply(coefficient [16]byte) *G1 {
 	return &G1{p.multiply(decodeLogarithm(coefficient[:]))}
 }
 
+// Negate returns the inverse of p.
+func (p *G1) Negate() *G1 { return &G1{(groupOrder - p.logarithm) % groupOrder} }
+
 // HashToG1 maps message to a point.
 func HashToG1(message []byte, domain string) *G1 { return &G1{hashToLogarithm(message, domain)} }
 
