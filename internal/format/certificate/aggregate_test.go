@@ -35,6 +35,7 @@ func TestAggregateProvesExactlyItsClaims(t *testing.T) {
 		"missing signature": {claims{first, second}, claims{first}, certificate.ErrInvalidSignature},
 		"surplus signature": {claims{first, second}, claims{first, second, repeated}, certificate.ErrInvalidSignature},
 		"other message":     {claims{first, otherMessage}, claims{first, second}, certificate.ErrInvalidSignature},
+		"known claim last":  {claims{otherMessage, first}, claims{first, second}, certificate.ErrInvalidSignature},
 		"swapped signers":   {claims{swappedFirst, swappedSecond}, claims{first, second}, certificate.ErrInvalidSignature},
 		"identity":          {claims{first, second}, nil, certificate.ErrInvalidSignature},
 		"one minority":      {claims{first, minority}, claims{first, minority}, certificate.ErrNoQuorum},

@@ -56,15 +56,26 @@ func EncodeAggregate(topics []record.TopicID, reports []IndexProof) []byte {
 	return encoded
 }
 
+// groupKey holds all that a certificate adds to the manifest entry of a leaf. A liar can vary the signers for each report,
+// so one certificate stands for all that have its key.
+type groupKey struct {
+	cohort    epoch.CohortID
+	timestamp int64
+	leafRoot  merkle.Hash
+	gapState  GapState
+	isFlagged bool
+}
+
 func groupByCertificate(reports []IndexProof) (groups [][]IndexProof) {
-	groupIndexes := map[merkle.Hash]int{}
+	groupIndexes := map[groupKey]int{}
 	for i := range reports {
-		digest := reports[i].Certificate.OmitRest().ComputeDigest()
-		if _, found := groupIndexes[digest]; !found {
-			groupIndexes[digest] = len(groups)
+		checkpoint := &reports[i].Certificate.Checkpoint
+		key := groupKey{checkpoint.Cohort, checkpoint.Timestamp, checkpoint.LeafRoot, checkpoint.GetGapState(), reports[i].Certificate.IsFlagged()}
+		if _, found := groupIndexes[key]; !found {
+			groupIndexes[key] = len(groups)
 			groups = append(groups, nil)
 		}
-		groups[groupIndexes[digest]] = append(groups[groupIndexes[digest]], reports[i])
+		groups[groupIndexes[key]] = append(groups[groupIndexes[key]], reports[i])
 	}
 	return groups
 }

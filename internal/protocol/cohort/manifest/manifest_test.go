@@ -28,7 +28,7 @@ var topic = record.TopicID{1} // rooted at cohort 0
 // testNetwork runs every certifier and reporter. The shards' certificates are signed directly.
 type testNetwork struct {
 	*callnet.Network
-	t          *testing.T
+	t          testing.TB
 	directory  *fixture.Directory
 	entries    []snapshot.Entry
 	certifiers []map[epoch.CohortID]*Certifier // by peer
@@ -43,7 +43,7 @@ type testCohort struct {
 	reporters []*Reporter
 }
 
-func newTestNetwork(t *testing.T, identities []fixture.Peer) *testNetwork {
+func newTestNetwork(t testing.TB, identities []fixture.Peer) *testNetwork {
 	n := &testNetwork{t: t, directory: fixture.NewDirectory(), proposals: map[ballotKey]bool{}}
 	n.Network = callnet.New(n.directory, identities, startsAt)
 	n.HandleRequest = n.handleRequest

@@ -23,7 +23,7 @@ type proposalFixture struct {
 	reports []snapshot.IndexProof
 }
 
-func newProposalFixture(t *testing.T) *proposalFixture {
+func newProposalFixture(t testing.TB) *proposalFixture {
 	const activatesAt = startsAt + 2*slotInterval
 	peers := fixture.NewPeers(4)
 	f := &proposalFixture{testNetwork: newTestNetwork(t, peers)}
@@ -110,6 +110,7 @@ func TestMemberAcceptsNoMisstatedReportInAnAggregate(t *testing.T) {
 			*c.Incomplete = f.signCheckpoint(&c.Checkpoint, true, 1)
 		},
 		"gap dropped":    func(_ *proposalFixture, c *snapshot.Certificate) { c.Checkpoint.HasGap = false },
+		"gap opened":     func(_ *proposalFixture, c *snapshot.Certificate) { c.Checkpoint.IsGapSettled = false },
 		"inflated count": func(f *proposalFixture, _ *snapshot.Certificate) { f.reports[2].Summary.Count++ },
 		"emptied shard": func(f *proposalFixture, _ *snapshot.Certificate) {
 			f.reports[2].Summary = snapshot.Summary{Shard: f.reports[2].Summary.Shard}
@@ -214,5 +215,67 @@ func BenchmarkVerifyProposal(b *testing.B) {
 			}
 			b.ReportMetric(float64(proposals[0].Length()), "bytes")
 		})
+	}
+}
+
+// FuzzAggregate checks that every accepted aggregate has only entries that their cohorts certified.
+func FuzzAggregate(f *testing.F) {
+	fixed := newProposalFixture(f)
+	certified := concatEntries(fixed.reports)
+	for start := 1; start < len(fixed.reports); start++ {
+		f.Add(BuildProposal(fixed.pool.header, fixed.pool.topics, fixed.reports[start:]).Aggregate)
+	}
+	f.Fuzz(func(t *testing.T, aggregate []byte) {
+		index, err := fixed.pool.verifyProposal(&message.ManifestProposal{Aggregate: aggregate})
+		for _, entry := range getManifest(index, topic) {
+			if err == nil && entry.IsReported() && !slices.Contains(certified, entry) {
+				t.Errorf("aggregate=%x has the uncertified entry=%+v", aggregate, entry)
+			}
+		}
+	})
+}
+
+// A lying member of a shard's cohort can add or remove its own signature, and so report each shard under another certificate.
+func TestProposalLengthIsIndependentOfEachReportsSigners(t *testing.T) {
+	f := newProposalFixture(t)
+	expectedLength, varied := f.buildProposal().Length(), &f.reports[3].Certificate
+	varied.Multisignature = f.signCheckpoint(&varied.Checkpoint, false, 1, 2, 3)
+	proposal := f.buildProposal()
+	if _, err := f.pool.verifyProposal(proposal); err != nil || proposal.Length() != expectedLength {
+		t.Errorf("length=%d, expected %d; err=%v", proposal.Length(), expectedLength, err)
+	}
+}
+
+// Each report keeps the flag, the gap and the timestamp of its own certificate, although the leaf root is the same.
+func TestAggregateKeepsTheEntryOfEachReport(t *testing.T) {
+	for name, alter := range map[string]func(*snapshot.Certificate){
+		"flag":      func(c *snapshot.Certificate) { c.Incomplete = &certificate.Multisignature{} },
+		"gap":       func(c *snapshot.Certificate) { c.Checkpoint.HasGap = true },
+		"timestamp": func(c *snapshot.Certificate) { c.Checkpoint.Timestamp++ },
+	} {
+		f := newProposalFixture(t)
+		varied := &f.reports[3].Certificate
+		alter(varied)
+		varied.Multisignature = f.signCheckpoint(&varied.Checkpoint, false, 0, 1, 2)
+		if varied.IsFlagged() {
+			*varied.Incomplete = f.signCheckpoint(&varied.Checkpoint, true, 3)
+		}
+		expected, _ := f.pool.buildIndex(f.reports)
+		if index, err := f.pool.verifyProposal(f.buildProposal()); err != nil || index.Root() != expected.Root() {
+			t.Errorf("%s: entries=%+v, err=%v", name, getManifest(index, topic), err)
+		}
+	}
+}
+
+// The topic was unsplit under the first header. An aggregate lacks the root of the index, and a zero root would prove it empty.
+func TestAggregateProvesNoUnsplitTopicEmpty(t *testing.T) {
+	peers := fixture.NewPeers(4)
+	n := newTestNetwork(t, peers)
+	n.addGeneration(startsAt, nil, peers)
+	n.addGeneration(startsAt+slotInterval, listSplits(1), peers)
+	pool := n.certifiers[0][n.cohorts[1].id].reports
+	forged := snapshot.State{}.Prove(n.certifyState(n.cohorts[0], startsAt), epoch.GetRootShard(topic))
+	if _, err := pool.verifyProposal(&message.ManifestProposal{Aggregate: snapshot.EncodeAggregate(pool.topics, []snapshot.IndexProof{*forged})}); err == nil {
+		t.Errorf("a topic with providerCount=%d was proven empty", providerCount)
 	}
 }
