@@ -53,6 +53,7 @@ func NewCertifier(seat local.Seat) *Certifier {
 	reports := newReportPool(seat)
 	view := &View{topics: topics, defaultLease: seat.Parameters.DefaultLease}
 	c := &Certifier{seat: seat, reports: reports, voter: &voter{seat: seat, verifyProposal: reports.verifyProposal, ballots: map[ballotKey]*ballot{}, view: view}}
+	c.voter.allowance = newProposalAllowance(seat)
 	if local.IsCoordinator(seat.Cohort, seat.SeatIndex) {
 		c.coordinator = newCoordinator(seat, reports, c.voter)
 	}

@@ -27,6 +27,7 @@ const (
 const (
 	runCountVariable = "MANIFEST_RUN_COUNT"
 	seedVariable     = "MANIFEST_FIRST_SEED"
+	strategyVariable = "MANIFEST_LIAR_STRATEGY"
 	versionVariable  = "MANIFEST_PROTOCOL_VERSION"
 )
 
@@ -70,12 +71,13 @@ func TestMeasureManifestAges(t *testing.T) {
 	}
 	firstSeed, _ := strconv.Atoi(os.Getenv(seedVariable))
 	version, _ := strconv.Atoi(os.Getenv(versionVariable))
+	strategy := cmp.Or(liarStrategy(os.Getenv(strategyVariable)), strategySilent)
 	for _, size := range []topicSize{{64, 64}, {130, 72}, {256, 86}} {
 		t.Run(fmt.Sprint("shardCount=", size.shardCount), func(t *testing.T) {
 			ages := &ageHistogram{}
 			var runs sync.WaitGroup
 			for seed := firstSeed; seed < firstSeed+runCount; seed++ {
-				runs.Go(func() { ages.addRun(newLargeTopic(t, size, version, uint64(seed))) })
+				runs.Go(func() { ages.addRun(newLargeTopic(t, size, strategy, version, uint64(seed))) })
 			}
 			runs.Wait()
 			const maxStaleFraction = 0.0001

@@ -39,11 +39,12 @@ const (
 type topicSize struct{ shardCount, cohortCount int }
 
 // largeTopic runs the reporters of every cohort and the certifiers of the root cohort on a wideAreaNetwork. A fifth of each
-// cohort is silent. The shard cohorts' own rounds are modeled. It requires the edits of listSignatureStubs.
+// cohort is silent, or in the root cohort follows strategy. The shard cohorts' own rounds are modeled. It requires the edits of listSignatureStubs.
 type largeTopic struct {
 	wideAreaNetwork
 	t          *testing.T
 	size       topicSize
+	strategy   liarStrategy
 	parameters epoch.Parameters
 	directory  *fixture.Directory
 	// identities holds the members of every cohort. Reporters use one further identity, so that no report is local.
@@ -51,7 +52,7 @@ type largeTopic struct {
 	splits     []epoch.ShardID
 	states     []snapshot.State
 	cohorts    []*shardCohort
-	roots      map[epoch.CohortID][]*rootMember // nil for a liar
+	roots      map[epoch.CohortID][]*rootMember // nil for a silent liar
 	// verified shares the result of verifyProposal among members.
 	verified map[*message.ManifestProposal]snapshot.State
 
@@ -78,6 +79,7 @@ type rootMember struct {
 	*Certifier
 	cohort     *shardCohort
 	isObserver bool
+	isLiar     bool
 	wakesAt    int64
 	// reportedAt holds the latest verified timestamp of each cohort index.
 	reportedAt map[int]int64
@@ -115,9 +117,9 @@ func buildLargeStates(t testing.TB, header *epoch.Header) (states []snapshot.Sta
 	return states
 }
 
-func newLargeTopic(t *testing.T, size topicSize, version int, seed uint64) *largeTopic {
+func newLargeTopic(t *testing.T, size topicSize, strategy liarStrategy, version int, seed uint64) *largeTopic {
 	n := &largeTopic{
-		t: t, size: size, parameters: epoch.DefaultParameters(), directory: fixture.NewDirectory(), identities: fixture.NewPeers(largeSeatCount + 1),
+		t: t, size: size, strategy: strategy, parameters: epoch.DefaultParameters(), directory: fixture.NewDirectory(), identities: fixture.NewPeers(largeSeatCount + 1),
 		splits: listLargeSplits(size.shardCount), roots: map[epoch.CohortID][]*rootMember{}, verified: map[*message.ManifestProposal]snapshot.State{},
 	}
 	n.directory.ProtocolVersion = version
@@ -177,6 +179,9 @@ func (n *largeTopic) startCohort(header *epoch.Header, index int) *shardCohort {
 			n.advanceMember(member)
 		}
 	}
+	if isRoot {
+		n.startLiars(c)
+	}
 	return c
 }
 
@@ -193,7 +198,7 @@ func (n *largeTopic) shareVerification(pool *reportPool) func(*message.ManifestP
 		}
 		isCoordinator := len(pool.best) > 0
 		index, err := pool.verifyProposal(proposal)
-		if err != nil {
+		if err != nil && n.strategy != strategyPad {
 			n.t.Errorf("time=%d: invalid proposal: %v", n.now-startsAt, err)
 		}
 		if !isCoordinator {
@@ -204,7 +209,9 @@ func (n *largeTopic) shareVerification(pool *reportPool) func(*message.ManifestP
 			n.proposalCount, n.proposalLengths = n.proposalCount+1, n.proposalLengths+proposal.Length()
 			n.scheduleAt(n.now+maxAge, func() { delete(n.verified, proposal) })
 		}
-		n.verified[proposal] = index
+		if err == nil {
+			n.verified[proposal] = index
+		}
 		return index, err
 	}
 }
@@ -271,8 +278,11 @@ func (n *largeTopic) sendCalls(from *endpoint, seat local.Seat, sender *rootMemb
 			recipients = n.roots[call.Request.Report.Recipient]
 		}
 		for index, address := range call.Recipients {
+			if n.isWithheld(sender, int(address.Port())-1, call.Request) {
+				continue
+			}
 			member := recipients[address.Port()-1]
-			if member == nil {
+			if member == nil || member.isLiar && call.Request.IsPing {
 				n.transmit(from, nil, length, nil)
 				continue
 			}
@@ -351,6 +361,9 @@ func (n *largeTopic) handleRequest(member *rootMember, request *message.HostRequ
 
 func (n *largeTopic) advanceMember(member *rootMember) {
 	member.seat.Peer.Now = n.now
+	if member.isLiar {
+		n.advanceLiar(member)
+	}
 	deadline := member.Advance(member.cohort.sealsAt)
 	n.sendCalls(&member.endpoint, member.seat, member)
 	if deadline = max(deadline, n.now+1); deadline != local.NoDeadline && (member.wakesAt <= n.now || deadline < member.wakesAt) {

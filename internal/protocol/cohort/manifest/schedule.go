@@ -37,6 +37,8 @@ type slotPlan struct {
 	endsAt int64
 	// postponedUntil is 0 unless the plan waits for another proposal.
 	postponedUntil int64
+	// checkedView is the last view in which a forwarder found no adequate certificate, or nil.
+	checkedView *View
 }
 
 func scaleSlot(seat local.Seat, percent int) int64 {
