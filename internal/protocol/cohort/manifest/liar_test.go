@@ -41,11 +41,13 @@ func (n *largeTopic) advanceLiar(member *rootMember) {
 		index, err := c.reports.buildIndex(reports)
 		switch {
 		case err != nil || len(reports) == 0:
+		case n.strategy == strategyPreempt || n.strategy == strategyAlternate:
+			c.turns = append(c.turns, startTurn(c.seat, plan.timestamp, reports, index))
 		case n.strategy == strategyPad:
 			request := signMessage(c.seat, message.ManifestMessage{Timestamp: plan.timestamp, Proposal: buildPaddedProposal(reports)})
 			c.seat.Peer.Send(c.seat.Cohort, planRelays(c.seat, request.Manifest).listRelays(), request)
 		default:
-			c.turns = append(c.turns, startTurn(c.seat, plan.timestamp, reports, index))
+			n.t.Errorf("unknown strategy=%q", n.strategy)
 		}
 	}
 }
