@@ -1,6 +1,8 @@
 package message
 
 import (
+	"time"
+
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/snapshot"
 )
@@ -52,6 +54,12 @@ type StateBundle struct {
 
 // EstimatorCount is the number of first slots of a shared stripe's list whose hosts estimate the region's demand.
 const EstimatorCount = 8
+
+// The first QuietServerCount slots of a list serve for QuietLifetime after any report, however low the demand is.
+const (
+	QuietServerCount = 8
+	QuietLifetime    = 3 * time.Minute
+)
 
 // StripeProbe asks the host of a slot in List, which belongs to a shared stripe, for its StripeStatus.
 type StripeProbe struct {

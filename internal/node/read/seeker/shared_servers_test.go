@@ -20,10 +20,9 @@ func TestSmallTopicsTakeTwoNearRoundTripsThroughRotations(t *testing.T) {
 	long.Require(t)
 	synctest.Test(t, func(t *testing.T) {
 		network := readnet.StartTopics(t, readnet.TopicOptions{
-			ProviderCounts: []int{3, 3, 3, 3, 3, 3}, PeerCount: 96, CohortCount: 2, CohortSize: 40, ProtocolVersion: epoch.Version4,
+			ProviderCounts: []int{3, 3, 3, 3, 3, 3}, PeerCount: 64, CohortCount: 2, CohortSize: 40, ProtocolVersion: epoch.Version4,
 			IsLiar: func(int) bool { return false }, Links: &readnet.Links{RoundTrips: [][]time.Duration{{near, distant, middle}, {distant, near, distant}, {middle, distant, near}}},
 		})
-		stopDemand := network.ReportDemand(0, 20, 0)
 		client := network.NewLinkedSeeker(0, netem.AccessLink{})
 		for index := range 10 {
 			startedAt := time.Now()
@@ -33,14 +32,13 @@ func TestSmallTopicsTakeTwoNearRoundTripsThroughRotations(t *testing.T) {
 			}
 			time.Sleep(40 * time.Second)
 		}
-		stopDemand()
 		time.Sleep(time.Minute)
 		idleBytes := readnet.CountBytes(client)
 		if time.Sleep(5 * time.Minute); readnet.CountBytes(client) > idleBytes {
 			t.Errorf("an idle seeker exchanged byteCount=%d", readnet.CountBytes(client)-idleBytes)
 		}
 		if serverCount := len(network.ListSharedReplicas()); serverCount > 0 {
-			t.Errorf("serverCount=%d in a quiet network, expected 0", serverCount)
+			t.Errorf("serverCount=%d without lookups, expected 0", serverCount)
 		}
 	})
 }

@@ -21,8 +21,8 @@ import (
 
 // See spec/shared-stripes.md and journal/shared-stripes.md.
 const (
-	// A region has shared servers while its lookups of a stripe exceed minSharedRate per second, and then at least minSharedCount.
-	minSharedRate  = 1.0
+	// A region has at least minSharedCount servers while its lookups of a stripe exceed minSharedRate per second. Below that it is quiet.
+	minSharedRate  = 4.0
 	minSharedCount = 16
 	// typicalSharedSampleSize records and a pin are the 12 kB of an average lookup of a small topic.
 	typicalSharedSampleSize = 25
@@ -60,6 +60,7 @@ type sharedEstimate struct {
 	mutex       sync.Mutex
 	load        loadEstimate
 	serverCount int
+	reportedAt  time.Time
 }
 
 func newSharedEstimate() *sharedEstimate {
@@ -75,11 +76,16 @@ func (e *sharedEstimate) addReport(reporter netip.AddrPort, weight, agreedCount 
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	now := time.Now()
+	if weight > 0 {
+		e.reportedAt = now
+	}
 	// An honest weight is about the number of servers that its seeker knows of.
 	e.load.addReport(min(weight, 2*max(e.serverCount, agreedCount, minSharedCount)), now)
 	minRate, maxRate := e.load.computeBounds()
 	countServers := func(rate float64) int {
-		if rate < minSharedRate {
+		if rate < minSharedRate && now.Sub(e.reportedAt) < message.QuietLifetime {
+			return message.QuietServerCount
+		} else if rate < minSharedRate {
 			return 0
 		}
 		observed := observation{population: typicalSharedSampleSize, bitsPerSecond: egress.BitsPerSecond, isLinkLimited: egress.IsLinkLimited}
@@ -196,7 +202,8 @@ func (s *Service) runSharedSlot(ctx context.Context, slot *sharedSlot) {
 	}
 }
 
-// queryEstimators sets slot.serverCount to the median of the estimators' answers, unless none answers.
+// queryEstimators sets slot.serverCount to the median of the estimators' answers, unless none answers. The reports
+// of a quiet region miss most estimators, so one answer suffices for message.QuietServerCount.
 func (s *Service) queryEstimators(ctx context.Context, slot *sharedSlot, info epoch.ListInfo) {
 	estimators := s.fetchListPrefix(ctx, slot.list, info, message.EstimatorCount)
 	ctx, cancel := context.WithTimeout(transport.WithCallOptions(ctx, transport.CallOptions{SmallResponse: true, IsRedundant: true}), estimateTimeout)
@@ -206,12 +213,12 @@ func (s *Service) queryEstimators(ctx context.Context, slot *sharedSlot, info ep
 		if err != nil {
 			return
 		}
-		if counts = append(counts, int32(status.ServerCount)); len(counts) >= len(estimators)-1 {
+		if counts = append(counts, int32(status.ServerCount)); len(counts) >= len(estimators)-1 && slices.Max(counts) > 0 {
 			cancel()
 		}
 	})
 	if slices.Sort(counts); len(counts) > 0 {
-		slot.serverCount.Store(counts[len(counts)/2])
+		slot.serverCount.Store(max(counts[len(counts)/2], min(counts[len(counts)-1], message.QuietServerCount)))
 	}
 }
 
@@ -228,14 +235,15 @@ func (s *Service) placeSharedReplica(ctx context.Context, slot *sharedSlot, inde
 	placement := &follower.Placement{Index: index}
 	placement.Candidates = s.fetchListPrefix(ctx, slot.list, info, max(index+1, min(placement.CountCandidates(), 2*int(slot.serverCount.Load()))))
 	placement.Replicas = placement.Candidates
+	isQuiet := slot.serverCount.Load() <= message.QuietServerCount
 	switch replica := slot.replica.Load(); {
 	case len(placement.Candidates) <= index:
 		return replica != nil
 	case replica != nil:
-		replica.SetPlacement(placement)
+		replica.SetPlacement(placement, isQuiet)
 	default:
 		s.config.Logger.Debug("starting a shared replica", "list", slot.list, "index", index)
-		slot.replica.Store(sharedstripe.Start(s.fetcher, slot.list, placement))
+		slot.replica.Store(sharedstripe.Start(s.fetcher, slot.list, placement, isQuiet))
 	}
 	return true
 }

@@ -28,12 +28,12 @@ func TestSharedServerCountFollowsDemand(t *testing.T) {
 		for _, step := range []struct {
 			lookupsPerSecond   float64
 			minCount, maxCount int
-		}{{0.1, 0, 0}, {10, minSharedCount, minSharedCount}, {2000, 120, 200}, {400, 24, 50}} {
+		}{{0.1, message.QuietServerCount, message.QuietServerCount}, {10, minSharedCount, minSharedCount}, {2000, 120, 200}, {400, 24, 50}} {
 			if count := reportLookups(estimate, random, step.lookupsPerSecond, 60_000, 2*time.Minute); count < step.minCount || count > step.maxCount {
 				t.Errorf("lookupsPerSecond=%g: serverCount=%d, expected %d to %d", step.lookupsPerSecond, count, step.minCount, step.maxCount)
 			}
 		}
-		time.Sleep(2 * time.Minute)
+		time.Sleep(message.QuietLifetime)
 		if count := estimate.addReport(netip.AddrPort{}, 0, 0, transport.Egress{}); count != 0 {
 			t.Errorf("serverCount=%d without lookups, expected 0", count)
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"sync"
@@ -27,6 +28,8 @@ const (
 	pollTimeout   = 3 * time.Second
 	// fallbackRoundCount rounds separate a child's polls of one cohort.
 	fallbackRoundCount = 2
+	// In a quiet region, a replica verifies a member's first certificate, and then one in quietSampleInterval.
+	quietSampleInterval = 16
 )
 
 var errNotCurrent = fmt.Errorf("%w: the member has no current state", rpc.ErrUnavailable)
@@ -134,9 +137,10 @@ func (r *Replica) pollMembers(ctx context.Context, id epoch.CohortID, callCount 
 		return
 	}
 	members := resolver.SampleMembers(cohort, callCount)
-	if slices.ContainsFunc(cohort.Members, func(member epoch.Member) bool { return member.Address == p.member }) {
+	if cohort.FindMember(p.member) != nil && !r.client.Config().Client.Engine().GetPeer(p.member).IsAvoided() {
 		members = slices.Insert(members, 0, p.member)
 	}
+	previousMember := p.member
 	p.member = netip.AddrPort{}
 	rpcClient := r.client.Config().Client
 	call := func(ctx context.Context, member netip.AddrPort) (*message.StateBundle, error) {
@@ -151,10 +155,11 @@ func (r *Replica) pollMembers(ctx context.Context, id epoch.CohortID, callCount 
 			if certificate := bundle.Updates[0].Certificate; certificate == nil || certificate.Checkpoint.Cohort != id {
 				return request.MarkInvalid(fmt.Errorf("the update is not one of cohort=%s", id))
 			}
-			_, err = r.acceptUpdate(member, &bundle.Updates[0], true)
+			_, err = r.acceptUpdate(member, &bundle.Updates[0], !r.isQuiet.Load() || member != previousMember || rand.N(quietSampleInterval) == 0)
 		}
 		switch {
 		case errors.Is(err, errForged):
+			r.discardForgeries(member, nil)
 			return request.MarkInvalid(err)
 		case err != nil:
 			return err

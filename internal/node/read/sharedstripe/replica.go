@@ -55,6 +55,10 @@ type Replica struct {
 	// parent is asked first for the next bundle. sampledAt is when a random certificate of one was verified. Only runUpdates uses them.
 	parent    netip.AddrPort
 	sampledAt time.Time
+	// isQuiet is set while the region has few lookups. All of its replicas then verify each offer, instead of the roots each poll.
+	isQuiet atomic.Bool
+	// forgedAt is when the replica last found a forgery from a parent or among its versions, or nil.
+	forgedAt atomic.Pointer[time.Time]
 	// isReady is set once, when the replica has loaded the stripe.
 	isReady atomic.Bool
 	// isFetchingHeaders is set while fetchHeaders runs.
@@ -67,15 +71,15 @@ type Replica struct {
 	goroutines sync.WaitGroup
 }
 
-// Start returns a replica of the shared stripe of list that updates itself until Close.
-func Start(client *fetch.Client, list epoch.ListID, placement *follower.Placement) *Replica {
+// Start returns a replica of the shared stripe of list that updates itself until Close. isQuiet is set if its region has few lookups.
+func Start(client *fetch.Client, list epoch.ListID, placement *follower.Placement, isQuiet bool) *Replica {
 	r := &Replica{client: client, cache: client.Config().Resolver, list: list, startedAt: time.Now()}
 	r.interval = time.Duration(client.Config().Genesis.Parameters.RoundInterval) * time.Millisecond
 	r.store.parameters, r.store.missing = &client.Config().Genesis.Parameters, map[record.TopicID]*missingTopic{}
 	r.store.downloadedAt = r.startedAt
 	r.announcer.current.Store(newAnnouncement())
 	r.announcer.bundleQuota = limit.NewKeyed[netip.AddrPort](maxBundlesPerRound/r.interval.Seconds(), maxBundlesPerRound, maxChildCount)
-	r.placement.Store(placement)
+	r.SetPlacement(placement, isQuiet)
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.goroutines.Go(func() { r.runUpdates(r.ctx) })
 	r.goroutines.Go(func() { r.runPrefetch(r.ctx) })
@@ -88,8 +92,11 @@ func (r *Replica) Close() {
 	r.goroutines.Wait()
 }
 
-// SetPlacement replaces the placement of Start.
-func (r *Replica) SetPlacement(placement *follower.Placement) { r.placement.Store(placement) }
+// SetPlacement replaces the arguments of Start.
+func (r *Replica) SetPlacement(placement *follower.Placement, isQuiet bool) {
+	r.placement.Store(placement)
+	r.isQuiet.Store(isQuiet)
+}
 
 // IsReady reports whether the replica has finished its first download.
 func (r *Replica) IsReady() bool { return r.isReady.Load() }
@@ -137,6 +144,21 @@ func (r *Replica) listVersions(topic record.TopicID) (versions []*version) {
 // GetIndexProof returns the best proof of an unsplit topic whose records the replica holds, or of its absence.
 // It prefers one that the other replicas have had time to load. The result can be stale, or nil.
 func (r *Replica) GetIndexProof(topic record.TopicID) *snapshot.IndexProof {
+	// A failed audit removes the forgeries of one source, and an earlier version is usually still complete.
+	for range maxAuditCount {
+		offered := r.selectOffer(topic)
+		if offered == nil {
+			break
+		}
+		if r.auditOffer(offered) {
+			return offered.State.Prove(offered.Certificate, epoch.GetRootShard(topic))
+		}
+	}
+	return nil
+}
+
+// selectOffer returns the version for GetIndexProof, or nil.
+func (r *Replica) selectOffer(topic record.TopicID) *version {
 	versions, now := r.listVersions(topic), r.client.Now()
 	if len(versions) == 0 {
 		return nil
@@ -147,11 +169,7 @@ func (r *Replica) GetIndexProof(topic record.TopicID) *snapshot.IndexProof {
 	if index < 0 {
 		index = max(slices.IndexFunc(versions, func(v *version) bool { return v.isComplete(now) }), 0)
 	}
-	offered := versions[index]
-	if !r.auditOffer(offered) {
-		return nil
-	}
-	return offered.State.Prove(offered.Certificate, epoch.GetRootShard(topic))
+	return versions[index]
 }
 
 // GetShard returns the retained records of an unsplit topic that have root.

@@ -35,6 +35,8 @@ type version struct {
 	view     *epoch.HeaderView
 	source   netip.AddrPort
 	loadedAt time.Time
+	// unverifiedLength is the size in bytes of the changes since a version that was verified when its successor arrived.
+	unverifiedLength int
 	// isVerified is set once the signatures have been checked. The copies of a version share it.
 	isVerified *atomic.Bool
 }

@@ -169,6 +169,7 @@ func (r *Replica) acceptBundle(parent netip.AddrPort, bundle *message.StateBundl
 			r.sampledAt = time.Now()
 		}
 		if errors.Is(err, errForged) {
+			r.forgedAt.Store(new(time.Now()))
 			r.discardForgeries(parent, nil)
 			return false, err
 		}

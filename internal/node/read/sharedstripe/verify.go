@@ -23,6 +23,12 @@ const (
 	// One in offerSampleInterval offers of an unverified certificate verifies it first. That bounds the expected
 	// number of seekers that a forgery reaches, whichever cohort it targets. See journal/shared-stripes.md.
 	offerSampleInterval = 16
+	// For strictDuration after a forgery, all offers are verified. A lying parent would otherwise get its children avoided again and again.
+	strictDuration = 10 * time.Minute
+	// maxAuditCount bounds the versions that one offer tries.
+	maxAuditCount = 2
+	// maxUnverifiedLength bounds the bytes of a cohort's updates since its last verified certificate, and so the memory that a forger can fill.
+	maxUnverifiedLength = 128 << 10
 	// prefetchCount descriptors are downloaded at once, each for at most prefetchTimeout.
 	prefetchCount   = 4
 	prefetchTimeout = 15 * time.Second
@@ -49,7 +55,13 @@ func (r *Replica) acceptUpdate(source netip.AddrPort, update *message.StateUpdat
 	added := &version{CertifiedState: snapshot.CertifiedState{Certificate: update.Certificate}, header: &signed.Header, view: view, source: source, isVerified: new(atomic.Bool)}
 	latest := r.store.getLatest(checkpoint.Cohort.Index)
 	isUsual := latest != nil && latest.getCohortID() == checkpoint.Cohort && !update.IsWhole && update.Certificate.IsComplete()
-	if mustVerify || !isUsual {
+	for i := range update.Changes {
+		added.unverifiedLength += update.Changes[i].ComputeLength()
+	}
+	if isUsual && !latest.isVerified.Load() {
+		added.unverifiedLength += latest.unverifiedLength
+	}
+	if mustVerify || !isUsual || added.unverifiedLength > maxUnverifiedLength {
 		if err := r.verifyVersion(added); err != nil {
 			return 0, err
 		}
@@ -74,15 +86,18 @@ func (r *Replica) verifyVersion(v *version) error {
 	return nil
 }
 
-// auditOffer reports whether offered may be sent to a seeker. It verifies a sample of the offers.
+// auditOffer reports whether offered may be sent to a seeker. It verifies a sample of the offers, or all in a quiet region or after a forgery.
 func (r *Replica) auditOffer(offered *version) bool {
-	return rand.N(offerSampleInterval) > 0 || r.auditVersion(offered)
+	forgedAt := r.forgedAt.Load()
+	isStrict := r.isQuiet.Load() || forgedAt != nil && time.Since(*forgedAt) < strictDuration
+	return !isStrict && rand.N(offerSampleInterval) > 0 || r.auditVersion(offered)
 }
 
 // auditVersion verifies v, and reports whether it is genuine. Otherwise it discards the forgeries of its source.
 func (r *Replica) auditVersion(v *version) bool {
 	err := r.verifyVersion(v)
 	if errors.Is(err, errForged) {
+		r.forgedAt.Store(new(time.Now()))
 		r.discardForgeries(v.source, v)
 	}
 	return err == nil
