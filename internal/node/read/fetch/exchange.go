@@ -131,7 +131,7 @@ func (e exchange[Response]) askHolders(ctx context.Context, r *route) error {
 	e.policy.PlanPass = func(ctx context.Context, _ error) *request.Pass {
 		if sharedCount > 0 {
 			sharedCount = 0
-			return r.planMemberPass(isOverloaded())
+			return e.client.planMemberPass(r, isOverloaded())
 		}
 		if !isOverloaded() && needsVerifiedPass {
 			needsVerifiedPass = false

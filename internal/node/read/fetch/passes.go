@@ -57,7 +57,7 @@ func (s *pinSearch) planPass(ctx context.Context, cause error) *request.Pass {
 	}
 	if s.isSharedPass && len(s.route.members) > 0 {
 		s.isSharedPass = false
-		return s.route.planMemberPass(rpc.IsOverload(cause))
+		return s.client.planMemberPass(s.route, rpc.IsOverload(cause))
 	}
 	return s.planRetryPass(ctx, rpc.IsOverload(cause))
 }
@@ -81,7 +81,7 @@ func (s *pinSearch) planHintedPass(ctx context.Context) *request.Pass {
 	c, r := s.client, s.route
 	otherServers := c.config.Resolver.ListServers()
 	isReplaced := r.isProbablyReplaced(c.Now()) && !c.areRotationsLate()
-	if s.isSharedPass = len(r.sharedServers) > 0 && len(s.offers) == 0; s.isSharedPass {
+	if s.isSharedPass = len(r.sharedServers) > 0 && len(s.offers) < hintedOfferCount; s.isSharedPass {
 		s.request.Store(s.buildPinRequest(isReplaced))
 		pass := c.newHintedPass([]request.Tier{newRankedTier(r.sharedServers, 0)}, r.hints.isIdle)
 		pass.MaxCallCount = holderQuota

@@ -3,6 +3,7 @@ package fetch
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -41,11 +42,17 @@ type stripeServers struct {
 	addresses   []netip.AddrPort
 	listRoot    merkle.Hash
 	serverCount int
+	refreshedAt time.Time
 	// lookupCount lookups have not been reported.
 	lookupCount int
 	// timer is set from the scheduling of a refresh until its end.
 	timer        *time.Timer
 	refreshCount int
+}
+
+// mayHaveStopped reports whether the servers belong to a quiet region, and have outlasted the client's last report.
+func (s *stripeServers) mayHaveStopped() bool {
+	return s.serverCount <= message.QuietServerCount && time.Since(s.refreshedAt) > message.QuietLifetime
 }
 
 // sharedTable lets a lookup of any unsplit topic start with near servers, through all rotations. The zero value is ready for concurrent use.
@@ -73,20 +80,28 @@ func (c *Client) ListSharedServers(topic record.TopicID) []netip.AddrPort {
 	return cmp.Or(c.planRoute(topic), &route{}).sharedServers
 }
 
-// listSharedServers returns the usable servers of the shared stripe that contains r.topic. Servers of a stripe of another
-// depth stand in until that has any. A topic with many replicas of its own has none.
+// listSharedServers returns the usable servers of a shared stripe that contains r.topic. After a change of the depth, those of the
+// earlier stripe stand in until the new one has as many. A topic with many replicas of its own has none.
 func (c *Client) listSharedServers(r *route) (servers []netip.AddrPort) {
 	if r.isSplit || r.prefersReplicas() {
 		return nil
 	}
 	c.shared.mutex.Lock()
 	defer c.shared.mutex.Unlock()
+	var refreshedAt time.Time
 	for stripe, known := range c.shared.stripes {
-		if stripe.Contains(merkle.Key(r.topic)) {
-			servers = appendDistinct(servers, known.addresses)
+		if !stripe.Contains(merkle.Key(r.topic)) {
+			continue
+		}
+		usable := c.selectNear(slices.Clone(known.addresses))
+		if known.mayHaveStopped() {
+			usable = usable[:min(len(usable), 1)]
+		}
+		if cmp.Or(min(len(usable), minSharedServerCount)-min(len(servers), minSharedServerCount), known.refreshedAt.Compare(refreshedAt)) > 0 {
+			servers, refreshedAt = usable, known.refreshedAt
 		}
 	}
-	return c.selectNear(servers)
+	return servers
 }
 
 // selectNear deletes from peers those that are unmeasured, distant or avoided. It leaves room for the jitter of a single measurement.
@@ -168,6 +183,10 @@ func (c *Client) scheduleRefresh(r *route, known *stripeServers, delay time.Dura
 			c.shared.mutex.Lock()
 			defer c.shared.mutex.Unlock()
 			known.addresses, known.listRoot, known.serverCount, known.timer = next.addresses, next.listRoot, next.serverCount, nil
+			if known.mayHaveStopped() {
+				known.refreshCount = 0
+			}
+			known.refreshedAt = time.Now()
 			if known.refreshCount++; isStarting && retryCount > 0 {
 				c.scheduleRefresh(r, known, refreshRetryDelay/2+request.AddJitter(refreshRetryDelay/2), retryCount-1)
 			}
@@ -185,7 +204,7 @@ func (c *Client) refreshServers(ctx context.Context, set *resolver.ReplicaSet, k
 		return true
 	}
 	list := epoch.ListID{Stripe: set.Stripe, Region: uint8(region)}
-	if known.listRoot != set.Lists[region].Root {
+	if known.listRoot != set.Lists[region].Root || known.mayHaveStopped() {
 		working, known.listRoot = c.probeSharedServers(ctx, list, working), set.Lists[region].Root
 	}
 	known.addresses = working
@@ -220,15 +239,21 @@ func (c *Client) queryEstimators(ctx context.Context, list epoch.ListID, estimat
 		recipients = estimators[:min(len(estimators), medianCount)]
 	}
 	weight := (lookupCount*len(estimators) + len(recipients)/2) / len(recipients)
-	ctx, cancel := context.WithTimeout(transport.WithCallOptions(ctx, transport.CallOptions{SmallResponse: true, IsRedundant: true}), probeTimeout)
+	probeCtx, cancel := context.WithTimeout(transport.WithCallOptions(ctx, transport.CallOptions{SmallResponse: true, IsRedundant: true}), probeTimeout)
 	defer cancel()
 	var counts []int
+	var formerEstimator netip.AddrPort
 	probe := &message.StripeProbe{List: list, Weight: uint16(min(weight, math.MaxUint16))}
-	rpc.ProbeStripe.CallEach(ctx, c.config.Client, recipients, probe, func(_ int, status *message.StripeStatus, err error) {
+	rpc.ProbeStripe.CallEach(probeCtx, c.config.Client, recipients, probe, func(index int, status *message.StripeStatus, err error) {
 		if err == nil {
 			counts = append(counts, int(status.ServerCount))
+		} else if errors.Is(err, rpc.ErrUnavailable) {
+			formerEstimator = recipients[index]
 		}
 	})
+	if formerEstimator.IsValid() { // Lookups bring a header only for a new cohort of their topic, which can be an epoch away.
+		c.config.Resolver.PollPeer(ctx, formerEstimator)
+	}
 	if len(counts) == 0 {
 		return 0
 	}
@@ -289,11 +314,11 @@ func (r *route) listSharedHolders(pin *Pin) []netip.AddrPort {
 	return r.sharedServers
 }
 
-// planMemberPass follows the failure of the shared servers, which have used up the retry budget. Liars may
-// be all of the client's near servers, so it asks random members together with the nearest one.
-func (r *route) planMemberPass(isOverloaded bool) *request.Pass {
+// planMemberPass follows the failure of the shared servers of r, which have used up the retry budget. Liars may be all of the client's
+// near servers, so it asks random members together with the nearest one. The reserve pays for them, because silence can be overload too.
+func (c *Client) planMemberPass(r *route, isOverloaded bool) *request.Pass {
 	pass := &request.Pass{Tiers: []request.Tier{newRankedTier(r.members, 1), request.NewTier(r.members)}, MaxCallCount: hintedCallCount - 1}
-	if !isOverloaded {
+	if !isOverloaded && c.sweepReserve.AllowN(time.Now(), retryCallCount) {
 		pass.InitialCount, pass.IsFree = retryCallCount, true
 	}
 	return pass

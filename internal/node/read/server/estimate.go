@@ -28,11 +28,14 @@ func (e *loadEstimate) addReport(weight int, now time.Time) {
 }
 
 // computeBounds returns a range that holds the true rate for about 99% of the servers.
-func (e *loadEstimate) computeBounds() (minRate, maxRate float64) {
+func (e *loadEstimate) computeBounds() (minRate, maxRate float64) { return e.computeBoundsFrom(0) }
+
+// computeBoundsFrom is computeBounds without the windows before firstWindow.
+func (e *loadEstimate) computeBoundsFrom(firstWindow int) (minRate, maxRate float64) {
 	const deviationCount, surgeMargin = 2.5, 1.5
-	for i, window := range estimateWindows {
+	for i := firstWindow; i < len(estimateWindows); i++ {
 		// A decaying sum of n Poisson arrivals has the relative standard deviation 1/sqrt(2n).
-		rate, margin := e.weights[i]/window.Seconds(), deviationCount/math.Sqrt(2*max(e.counts[i], 1))
+		rate, margin := e.weights[i]/estimateWindows[i].Seconds(), deviationCount/math.Sqrt(2*max(e.counts[i], 1))
 		minRate, maxRate = max(minRate, rate*(1-margin)), rate*(1+margin)
 	}
 	return minRate, max(maxRate, surgeMargin*minRate) // The last window lags behind a surge.

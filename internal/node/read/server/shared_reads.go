@@ -38,10 +38,14 @@ func (s *Service) registerSharedStripes() {
 	}
 }
 
-// findSharedReplica returns the peer's replica of a stripe that contains topic, or nil. It prefers one that is ready.
+// findSharedReplica returns the peer's replica of a stripe that contains topic, or nil. It prefers one that is ready, and then one that is needed.
 func (s *Service) findSharedReplica(topic record.TopicID) (found *sharedstripe.Replica, isNeeded bool) {
 	for _, slot := range s.listSharedSlots() {
-		if replica := slot.replica.Load(); replica != nil && slot.list.Stripe.Contains(merkle.Key(topic)) && (found == nil || replica.IsReady()) {
+		replica := slot.replica.Load()
+		if replica == nil || !slot.list.Stripe.Contains(merkle.Key(topic)) {
+			continue
+		}
+		if found == nil || replica.IsReady() && (!found.IsReady() || !isNeeded) {
 			found, isNeeded = replica, slot.isNeeded.Load()
 		}
 	}
@@ -65,8 +69,12 @@ func (s *Service) addSharedProof(view *topicView, topic record.TopicID, now int6
 
 // findSharedShard returns the version with root of an unsplit topic in a shared stripe.
 func (s *Service) findSharedShard(id epoch.ShardID, root merkle.Hash) (snapshot.Shard, bool) {
-	if replica, _ := s.findSharedReplica(id.Topic); replica != nil && id.Prefix == epoch.RootPrefix {
-		return replica.GetShard(id.Topic, root)
+	for _, slot := range s.listSharedSlots() {
+		if replica := slot.replica.Load(); replica != nil && id.Prefix == epoch.RootPrefix {
+			if shard, isHeld := replica.GetShard(id.Topic, root); isHeld {
+				return shard, true
+			}
+		}
 	}
 	return snapshot.Shard{}, false
 }

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/network/limit"
@@ -26,8 +28,8 @@ const (
 	minSharedCount = 16
 	// typicalSharedSampleSize records and a pin are the 12 kB of an average lookup of a small topic.
 	typicalSharedSampleSize = 25
-	// One host can thus feign the load of a twentieth of the servers.
-	hostReportsPerSecond, hostReportBurst, maxReporterCount = 0.25, 3, 256
+	// A host's reports count for at most maxHostRate lookups per second, which is less than the load of one server.
+	maxHostRate, maxReporterCount = 8, 4096
 	// A host asks the estimators at most every minEstimateInterval, and a server every estimateInterval.
 	minEstimateInterval, estimateInterval = 4 * time.Second, 25 * time.Second
 	estimateTimeout                       = 700 * time.Millisecond
@@ -50,11 +52,14 @@ type sharedSlot struct {
 	// serverCount is the median of the estimators' last answers.
 	serverCount atomic.Int32
 	estimate    *sharedEstimate
+	// estimateRose wakes runSharedSlot when the peer's own estimate is far above serverCount. It has capacity 1.
+	estimateRose chan struct{}
 }
 
 // sharedEstimate derives the number of servers from the seekers' reports. It is safe for concurrent use.
 type sharedEstimate struct {
-	reporters *limit.Keyed[limit.Host]
+	// reporters holds the time from which each host's next report counts.
+	reporters *lru.Cache[limit.Host, time.Time]
 	startedAt time.Time
 
 	mutex       sync.Mutex
@@ -64,24 +69,27 @@ type sharedEstimate struct {
 }
 
 func newSharedEstimate() *sharedEstimate {
-	return &sharedEstimate{reporters: limit.NewKeyed[limit.Host](hostReportsPerSecond, hostReportBurst, maxReporterCount), startedAt: time.Now()}
+	reporters, _ := lru.New[limit.Host, time.Time](maxReporterCount) // The size is positive.
+	return &sharedEstimate{reporters: reporters, startedAt: time.Now()}
 }
 
 // addReport takes a report of reporter that stands for weight lookups, and returns the number of servers. That changes
 // only when it leaves the confidence bounds of the rate. agreedCount is the last median of all estimators.
 func (e *sharedEstimate) addReport(reporter netip.AddrPort, weight, agreedCount int, egress transport.Egress) int {
-	if weight > 0 && !e.reporters.Allow(limit.GetHost(reporter), 1) {
-		weight = 0
-	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	now := time.Now()
-	if weight > 0 {
+	now, host := time.Now(), limit.GetHost(reporter)
+	// An honest weight is about the number of servers that its seeker knows of.
+	weight = min(weight, max(e.serverCount, agreedCount, minSharedCount)*5/4)
+	if countsFrom, _ := e.reporters.Peek(host); now.Before(countsFrom) {
+		weight = 0
+	} else if weight > 0 {
+		e.reporters.Add(host, now.Add(time.Duration(weight)*time.Second/maxHostRate))
 		e.reportedAt = now
 	}
-	// An honest weight is about the number of servers that its seeker knows of.
-	e.load.addReport(min(weight, 2*max(e.serverCount, agreedCount, minSharedCount)), now)
-	minRate, maxRate := e.load.computeBounds()
+	e.load.addReport(weight, now)
+	// Servers take many seconds to start, so the shortest window would only serve hosts that report all at once.
+	minRate, maxRate := e.load.computeBoundsFrom(1)
 	countServers := func(rate float64) int {
 		if rate < minSharedRate && now.Sub(e.reportedAt) < message.QuietLifetime {
 			return message.QuietServerCount
@@ -123,7 +131,7 @@ func (s *Service) findSharedSlot(list epoch.ListID) (slot *sharedSlot, index int
 	if len(slots) >= maxSharedSlotCount {
 		slots = slices.DeleteFunc(slices.Clone(slots), func(slot *sharedSlot) bool { return !slot.isSupervised.Load() })
 	}
-	slot = &sharedSlot{list: list, estimate: newSharedEstimate()}
+	slot = &sharedSlot{list: list, estimate: newSharedEstimate(), estimateRose: make(chan struct{}, 1)}
 	s.sharedSlots.Store(new(append(slices.Clip(slots), slot)))
 	return slot, index, info
 }
@@ -145,6 +153,12 @@ func (s *Service) handleProbeStripe(_ context.Context, client netip.AddrPort, pr
 	if index < message.EstimatorCount {
 		serverCount = slot.estimate.addReport(client, int(probe.Weight), serverCount, egress)
 		expectsServer = expectsServer || serverCount > 0
+		if serverCount >= 2*max(int(slot.serverCount.Load()), 1) {
+			select {
+			case slot.estimateRose <- struct{}{}:
+			default:
+			}
+		}
 	}
 	if expectsServer {
 		s.superviseSharedSlot(slot)
@@ -195,6 +209,9 @@ func (s *Service) runSharedSlot(ctx context.Context, slot *sharedSlot) {
 		}
 		select {
 		case <-ctx.Done():
+		case <-slot.estimateRose:
+			_ = request.Sleep(ctx, minEstimateInterval-time.Since(estimatedAt)) // The loop condition handles cancellation.
+			estimatedAt = time.Time{}
 		case <-headerChanged:
 			_ = request.Sleep(ctx, request.AddJitter(estimateInterval/4)) // The list's pages arrive after its header.
 		case <-time.After(estimateInterval/2 + request.AddJitter(estimateInterval/2)):

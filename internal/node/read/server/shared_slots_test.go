@@ -1,6 +1,7 @@
 package server
 
 import (
+	"math"
 	"math/rand/v2"
 	"net/netip"
 	"testing"
@@ -38,6 +39,26 @@ func TestSharedServerCountFollowsDemand(t *testing.T) {
 			t.Errorf("serverCount=%d without lookups, expected 0", count)
 		}
 	})
+}
+
+// The hosts claim the largest weight, either continuously or all at once after a pause.
+func TestFeignedDemandIsProportionalToHosts(t *testing.T) {
+	const hostCount = 40
+	for _, interval := range []time.Duration{250 * time.Millisecond, 4 * time.Second, 15 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			estimate, maxCount := newSharedEstimate(), 0
+			for range 2 * time.Minute / interval {
+				for port := range uint16(3 * hostCount) {
+					reporter := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), 1+port%hostCount)
+					maxCount = max(maxCount, estimate.addReport(reporter, math.MaxUint16, 0, transport.Egress{BitsPerSecond: 5_000_000}))
+				}
+				time.Sleep(interval)
+			}
+			if maxCount > 2*hostCount {
+				t.Errorf("interval=%s: serverCount=%d, expected at most %d", interval, maxCount, 2*hostCount)
+			}
+		})
+	}
 }
 
 func TestFewHostsCannotFeignLargeDemand(t *testing.T) {

@@ -25,7 +25,7 @@ func (n *Network) drawLists(firstIndex, drawCount int, splitTopics []record.Topi
 		region := n.options.Links.GetRegion(index)
 		hostsByRegion[region] = append(hostsByRegion[region], n.peers[index].Address)
 	}
-	stripes := fixture.ListSharedStripes(0)
+	stripes := fixture.ListSharedStripes(n.sharedDepth)
 	for _, topic := range splitTopics {
 		stripes = append(stripes, fixture.ListTopicStripes(topic, 0)...)
 	}

@@ -16,8 +16,8 @@ import (
 // ReportDemand reports lookupsPerSecond lookups of small topics to the estimators of region, as its seekers would, until stop
 // is called or the test ends. It also probes the first slotCount slots. That spares a test the cost of the lookups.
 func (n *TopicNetwork) ReportDemand(region, lookupsPerSecond, slotCount int) (stop func()) {
-	// An estimator counts one report of a host in 4 s.
-	reportsPerSecond := min(max(lookupsPerSecond/16, 2), 24)
+	// An estimator counts up to 8 lookups per second of a host.
+	reportsPerSecond := max(lookupsPerSecond/16, 2)
 	clients := make([]*rpc.Client, 4*reportsPerSecond)
 	for index := range clients {
 		clients[index] = n.NewLinkedSeeker(region, netem.AccessLink{}).Fetcher().Config().Client

@@ -36,6 +36,12 @@ func (n *TopicNetwork) ChangeLayout(layout epoch.Layout, leadTime time.Duration)
 	n.announceHeader(&header)
 }
 
+// ChangeSharedDepth announces a header whose shared stripes have depth.
+func (n *TopicNetwork) ChangeSharedDepth(depth uint8) {
+	n.sharedDepth = depth
+	n.ChangeLayout(n.GetLayout(), time.Second)
+}
+
 // GetLayout returns that of the latest header.
 func (n *TopicNetwork) GetLayout() epoch.Layout { return n.directory.GetLatestHeader().Layout }
 

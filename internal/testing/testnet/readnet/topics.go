@@ -52,7 +52,7 @@ type TopicOptions struct {
 
 // TopicNetwork serves many topics from cohorts that rotate in turn, as the directory schedules them. Its liars are those of
 // package adversary. All seats share one key, so that a certificate of a full-size cohort takes one signature.
-// Of the methods of Network, only those that create seekers apply.
+// Of the methods of Network, only Intercept and those that create seekers apply.
 type TopicNetwork struct {
 	*Network
 	Topics    []record.TopicID
@@ -112,7 +112,7 @@ func StartTopics(t testing.TB, options TopicOptions) *TopicNetwork {
 func (n *TopicNetwork) startPeer(index int, isLiar bool) {
 	mux := rpc.NewMux(n.Genesis.NetworkID())
 	rpc.ObserveAddress.Handle(mux, func(_ context.Context, from netip.AddrPort, _ *rpc.Empty) (*netip.AddrPort, error) { return &from, nil })
-	handler := mux.Serve
+	handler := n.addInterception(index, mux.Serve)
 	if n.isLiar = append(n.isLiar, isLiar); isLiar {
 		handler = n.Coalition.NewLiar(n.peers[index].IdentityKey, n.peers[index].SeatKey).WrapHandler(handler)
 	}
