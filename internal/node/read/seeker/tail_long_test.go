@@ -25,18 +25,20 @@ import (
 
 // The flags of TestTailOfReturningSeekers. The defaults imitate scenarios/five-regions.json.
 var (
-	tailSeekerCount = flag.Int("tail.seekers", 1000, "number of returning seekers")
-	tailLookupCount = flag.Int("tail.lookups", 5, "lookups per seeker, of which the first is not measured")
-	tailCohortCount = flag.Int("tail.cohorts", 4, "number of cohorts")
-	tailPeerCount   = flag.Int("tail.peers", 1000, "number of peers")
-	tailInterval    = flag.Duration("tail.interval", 40*time.Second, "time between two lookups of a seeker")
-	tailTopicCount  = flag.Int("tail.topics", 60, "number of small topics")
-	tailRecordCount = flag.Int("tail.records", 900, "providers of all small topics")
-	tailRegion      = flag.Int("tail.region", -1, "region of all seekers, whose shared servers then start beforehand; -1 for all regions")
-	tailLiars       = flag.String("tail.liars", "mix", "comma-separated behaviors of the liars, from the second lookup on")
-	tailVersion     = flag.Int("tail.version", epoch.Version4, "protocol version of the headers")
-	tailLinks       = flag.String("tail.links", "five", "five, four (as in scenarios/regions.json), wan (80 ms) or lan (2 ms)")
-	tailSlowCount   = flag.Int("tail.slowest", 0, "number of slow lookups to list")
+	tailSeekerCount    = flag.Int("tail.seekers", 1000, "number of returning seekers")
+	tailLookupCount    = flag.Int("tail.lookups", 5, "lookups per seeker, of which the first is not measured")
+	tailCohortCount    = flag.Int("tail.cohorts", 4, "number of cohorts")
+	tailPeerCount      = flag.Int("tail.peers", 1000, "number of peers")
+	tailInterval       = flag.Duration("tail.interval", 40*time.Second, "time between two lookups of a seeker")
+	tailRamp           = flag.Duration("tail.ramp", 0, "time over which the first lookups are spread, if that is not tail.interval")
+	tailAuthorityCount = flag.Int("tail.authorities", 1, "number of authorities")
+	tailTopicCount     = flag.Int("tail.topics", 60, "number of small topics")
+	tailRecordCount    = flag.Int("tail.records", 900, "providers of all small topics")
+	tailRegion         = flag.Int("tail.region", -1, "region of all seekers, whose shared servers then start beforehand; -1 for all regions")
+	tailLiars          = flag.String("tail.liars", "mix", "comma-separated behaviors of the liars, from the second lookup on")
+	tailVersion        = flag.Int("tail.version", epoch.Version4, "protocol version of the headers")
+	tailLinks          = flag.String("tail.links", "five", "five, four (as in scenarios/regions.json), wan (80 ms) or lan (2 ms)")
+	tailSlowCount      = flag.Int("tail.slowest", 0, "number of slow lookups to list")
 )
 
 func newTailLinks() *readnet.Links {
@@ -85,9 +87,10 @@ func measureTail(t *testing.T, options readnet.TopicOptions, topicDraws, countDr
 		t.Fatal(err)
 	}
 	options.PeerCount, options.CohortCount, options.CohortSize = *tailPeerCount, *tailCohortCount, 160
-	options.IsLiar = isTailLiar
+	options.IsLiar, options.AuthorityCount = isTailLiar, *tailAuthorityCount
 	options.ProtocolVersion, options.Links = *tailVersion, newTailLinks()
 	options.HidesManifests = slices.Contains(behaviors, adversary.HideManifest)
+	ramp := cmp.Or(*tailRamp, *tailInterval)
 	synctest.Test(t, func(t *testing.T) {
 		network, random := readnet.StartTopics(t, options), rand.New(rand.NewPCG(5, 0))
 		var clients []readnet.LinkedSeeker
@@ -97,7 +100,7 @@ func measureTail(t *testing.T, options readnet.TopicOptions, topicDraws, countDr
 			lookupsPerSecond := int(float64(*tailSeekerCount) / tailInterval.Seconds())
 			stopDemand := network.ReportDemand(*tailRegion, lookupsPerSecond, lookupsPerSecond/10)
 			time.Sleep(time.Minute)
-			time.AfterFunc(*tailInterval, stopDemand)
+			time.AfterFunc(ramp, stopDemand)
 		}
 		for index := range *tailSeekerCount {
 			clients = append(clients, network.NewLinkedSeeker(getRegion(index), options.Links.DrawAccessLink(options.PeerCount+index)))
@@ -117,7 +120,11 @@ func measureTail(t *testing.T, options readnet.TopicOptions, topicDraws, countDr
 				lookups[index] = traceLookup(t, clients[index%len(clients)], topic, count)
 				lookups[index].region, lookups[index].round = getRegion(index%len(clients)), index/len(clients)
 			})
-			time.Sleep(*tailInterval / time.Duration(len(clients)))
+			interval := *tailInterval
+			if index < len(clients) {
+				interval = ramp
+			}
+			time.Sleep(interval / time.Duration(len(clients)))
 		}
 		running.Wait()
 		measured := lookups[len(clients):]
