@@ -1,6 +1,6 @@
 # A content version decides every restart
 
-This replaces the first rule of [provider-state.md](provider-state.md). [spec/restart.md](../spec/restart.md) has the result.
+This replaces the first rule of [provider-state.md](provider-state.md). [spec/restart.md](../spec/restart.md) has the result. [A review](restart-review.md) has since restored two bits in format 1, and removed the first, fourth and fifth cost below.
 
 ## Problem
 

@@ -205,8 +205,8 @@ func (r *Resolver) Advance(facts Facts) (effects Effects) {
 		}
 	}
 	// The unmeasured clock can be wrong, so it only ends the wait for silent authorities.
-	isRequestLater := r.LocalRequestedAt >= r.renewedAt-epoch.ClockAllowance && r.LocalRequestedAt <= facts.StartedAt+epoch.ClockAllowance
-	switch isAmbiguous := r.isAmbiguous(facts) && !(isRequestLater && facts.HasDirectoryTimedOut); {
+	isRequestLater := facts.HasDirectoryTimedOut && r.LocalRequestedAt >= r.renewedAt-epoch.ClockAllowance && r.LocalRequestedAt <= facts.StartedAt+epoch.ClockAllowance
+	switch isAmbiguous := r.isAmbiguous(facts) && !isRequestLater; {
 	case r.state == StateCurrent:
 	case r.state == StateReadingCohort:
 		return effects
