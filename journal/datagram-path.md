@@ -59,7 +59,7 @@ A run of 0ebe22f with a shorter settling time completed 76%.
   new reader. After a wait of 5 ms in the socket, requests go through the class queues again. Systems without arrival times never run a handler inline, since the backlog would be invisible.
   A watchdog timer for each handler was not built: an earliest timer wakes the thread that the change saves. So one slow input of a seat delays that peer's reads until it ends.
 - **Registrations** with explicit addresses run 16 times per lease. The peer's one loop wakes them within 3 s of a clock step or a suspension, instead of 1 s.
-  Those with the default address still poll each second, because they have 10 s to publish a new one.
+  Those with the default address have 10 s to publish a new one, so the peer wakes them when it changes.
 - **Idle peers:** 3,000 took 0.20 cores before and 0.16 after, one run each: 0.067 and 0.053 per 1,000. Their sleeps fell from 3,991 to 3,378 per second. A quarter of the rest is the signatures of check-ins.
 - **The final exponentiation** of gnark-crypto took 347 µs against blst's 364 (median of 1,000 interleaved calls), but made 22 allocations instead of 1. That is 2% of a check before garbage collection, so it is gone.
 

@@ -20,6 +20,7 @@ const (
 func (p *Peer) watchConditions(ctx context.Context) {
 	timer := time.NewTimer(address.CheckInterval)
 	defer timer.Stop()
+	admissionChanged, publicAddress := p.admission.Changed(), p.getPublicAddress()
 	for previous, isIdle := p.readClocks(), false; ; {
 		select {
 		case <-ctx.Done():
@@ -29,6 +30,9 @@ func (p *Peer) watchConditions(ctx context.Context) {
 				isIdle = false
 				timer.Reset(address.CheckInterval)
 			}
+		case <-admissionChanged:
+			admissionChanged = p.admission.Changed()
+			p.provider.WakeWorkers()
 		case <-timer.C:
 			previous = p.checkClocks(previous)
 			lacksAddress := p.checkAddress(ctx)
@@ -37,6 +41,10 @@ func (p *Peer) watchConditions(ctx context.Context) {
 			} else {
 				timer.Reset(address.CheckInterval)
 			}
+		}
+		if current := p.getPublicAddress(); current != publicAddress {
+			publicAddress = current
+			p.provider.WakeWorkers()
 		}
 	}
 }

@@ -14,13 +14,13 @@ func (w *worker) getPollInterval() time.Duration {
 	saved := w.state.saved
 	isSettled := w.progress.IsConfirmed && saved.isAdvertisement() && w.applied == saved && len(w.state.operations)+len(w.finishing) == 0
 	hasFailure := w.disk.err != nil || w.ticketTask.err != nil || w.needsChangeReport()
-	if !isSettled || hasFailure || w.state.State() != registration.StateCurrent || saved.usesPublicAddress() {
+	if !isSettled || hasFailure || w.state.State() != registration.StateCurrent {
 		return pollInterval
 	}
 	return max(saved.Advertisement.Lease/idlePollCount, pollInterval)
 }
 
-// WakeWorkers makes each registration read the clock again. Call it after a clock step or a suspension.
+// WakeWorkers makes each registration read the clock and the external address again. Call it after a change of either.
 func (p *Provider) WakeWorkers() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

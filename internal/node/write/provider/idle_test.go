@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"example.com/cohortnet/internal/node/discovery/address"
 	"example.com/cohortnet/internal/node/write/provider"
 )
 
@@ -52,6 +53,31 @@ func TestIdleRegistrationMeasuresTheClockSoonAfterAStep(t *testing.T) {
 				t.Errorf("stepIndex=%d: the corrected time is wrong by %v after %v", stepIndex, offset, maxDelay)
 			}
 			time.Sleep(settleTime)
+		}
+	})
+}
+
+func TestIdleRegistrationWithTheDefaultAddressSleepsUntilThatChanges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const duration, maxReadCount = time.Minute, 120
+		var readCount atomic.Int64
+		h := startIdleProvider(t, func() time.Time { readCount.Add(1); return time.Now() })
+		h.requireNoError(h.advertiseContent(provider.Advertisement{Capacity: 1, Lease: idleLease}))
+		time.Sleep(settleTime)
+		readCount.Store(0)
+		time.Sleep(duration)
+		if count := readCount.Load(); count > maxReadCount {
+			t.Errorf("readCount=%d in %v, expected at most %d", count, duration, maxReadCount)
+		}
+
+		previous, signedCount := h.Status().PublicAddress, h.countSignedRecords()
+		h.isBehindNAT.Store(true)
+		for h.Status().PublicAddress == previous {
+			time.Sleep(100 * time.Millisecond)
+		}
+		time.Sleep(address.CheckInterval)
+		if h.countSignedRecords() == signedCount {
+			t.Errorf("no record was signed within %v of the change from address=%s", address.CheckInterval, previous)
 		}
 	})
 }

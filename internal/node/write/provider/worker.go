@@ -12,8 +12,7 @@ import (
 )
 
 const (
-	// pollInterval is how often a worker reads the wall clock and the public
-	// address. A timer would not do: timers stop while a machine is suspended.
+	// pollInterval is the longest sleep of a worker that is not idle.
 	pollInterval = time.Second
 	// restartDelay is the largest difference between the clocks of two runs of a process.
 	restartDelay = 2 * epoch.ClockAllowance * time.Millisecond
