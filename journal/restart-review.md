@@ -52,4 +52,4 @@ Neither notices a firewall. That needs a call from a host that the node has neve
 - A lease below the ticket's `MinLease` needs a new ticket, so it waits for the authorities. A ticket of version 3 had no such limit.
 - Between the header that activates version 4 and the start of its cohort, a record still omits operator names. The next renewal adds them.
 - Under version 3, an unconfirmed record with other content than the disk's counts as a write at its issue time, which hides an earlier withdrawal. It takes two different backups in one outage. Found by reading.
-- `provider` and `registration` have 4,547 lines, against 4,497 in the previous release. Removing copies of other packages' methods saved 39. Coverage showed no dead branch, only error paths and cases that other packages test.
+- `provider` and `registration` have 4,546 lines, against 4,497 in the previous release. Removing copies of other packages' methods saved 39. Coverage showed no dead branch, only error paths and cases that other packages test.
