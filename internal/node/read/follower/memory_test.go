@@ -1,3 +1,5 @@
+//go:build long
+
 package follower_test
 
 import (
@@ -8,7 +10,6 @@ import (
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/node/read/follower"
-	"example.com/cohortnet/internal/testing/long"
 	"example.com/cohortnet/internal/testing/testnet/readnet"
 )
 
@@ -22,7 +23,6 @@ func measureHeap() int {
 
 // The follower retains the versions of 20 s, in which 13% of the providers renew.
 func TestReplicaOfOneStripeFitsItsMemoryBudget(t *testing.T) {
-	long.Require(t)
 	const recordCount, maxByteCount = 80_000, 64_000_000
 	synctest.Test(t, func(t *testing.T) {
 		network := readnet.StartTopics(t, readnet.TopicOptions{

@@ -1,3 +1,5 @@
+//go:build long
+
 package server_test
 
 import (
@@ -8,7 +10,6 @@ import (
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/node/read/seeker"
-	"example.com/cohortnet/internal/testing/long"
 	"example.com/cohortnet/internal/testing/netem"
 	"example.com/cohortnet/internal/testing/testnet/readnet"
 )
@@ -69,7 +70,6 @@ func measureSampleCost(t *testing.T, network *readnet.TopicNetwork) (cost sample
 }
 
 func TestSampleOfLargeTopicStaysSmall(t *testing.T) {
-	long.Require(t)
 	for _, test := range []struct{ providerCount, depth, maxByteCount int }{{2_000, 0, 55_000}, {30_000, 2, 55_000}, {250_000, 3, 55_000}, {500_000, 4, 65_000}} {
 		t.Run(fmt.Sprintf("providerCount=%d", test.providerCount), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
