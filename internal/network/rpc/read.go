@@ -21,8 +21,9 @@ var (
 	ListVersions = Method[message.ServerProbe, message.VersionList]{Kind: 110, Name: "list-versions", MaxRequestLength: 64, MaxResponseLength: 1 << 10, Class: transport.ClassLookup, Cost: 30 * time.Microsecond, IsShort: true}
 
 	// Poll is Pin for a follower. It returns the latest snapshot instead of one that all replicas hold.
-	Poll            = Method[message.PinRequest, message.PinResponse]{Kind: 7, Name: "poll", MaxRequestLength: 1 << 10, Class: transport.ClassReplication, IsShort: true}
-	FetchShardDelta = Method[message.FetchShardDeltaRequest, message.FetchShardDeltaResponse]{Kind: 4, Name: "fetch-shard-delta", MaxRequestLength: 4 << 10, Class: transport.ClassReplication, IsShort: true}
+	Poll = Method[message.PinRequest, message.PinResponse]{Kind: 7, Name: "poll", MaxRequestLength: 1 << 10, Class: transport.ClassReplication, IsShort: true}
+	// FetchShardDelta is not short, because a request can need a hash of every entry of the shard.
+	FetchShardDelta = Method[message.FetchShardDeltaRequest, message.FetchShardDeltaResponse]{Kind: 4, Name: "fetch-shard-delta", MaxRequestLength: 4 << 10, Class: transport.ClassReplication}
 	FetchBundle     = Method[message.BundleRequest, message.BundleResponse]{Kind: 8, Name: "fetch-bundle", MaxRequestLength: 16 << 10, Class: transport.ClassReplication, Cost: 500 * time.Microsecond}
 	// ProveKey is for a restarted provider, and only members answer it.
 	ProveKey = Method[message.ProveKeyRequest, message.ProveKeyResponse]{Kind: 9, Name: "prove-key", MaxRequestLength: 128, Class: transport.ClassReplication}
