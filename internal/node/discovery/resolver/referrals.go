@@ -59,8 +59,6 @@ func (p packedReferral) unpack() referral {
 type referralTable struct {
 	mutex   sync.Mutex
 	entries map[epoch.CohortID]packedReferral
-	// storedSummary describes the referral file, or is nil. Resolver.saveLock guards it.
-	storedSummary referralSummary
 }
 
 func (t *referralTable) getPacked(id epoch.CohortID) packedReferral {

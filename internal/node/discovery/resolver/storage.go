@@ -5,7 +5,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"io/fs"
-	"maps"
 	"math"
 	"net/netip"
 	"path/filepath"
@@ -41,14 +40,6 @@ type storedReferral struct {
 	Trusted, Members epoch.AddressList
 }
 
-// referralSummary changes when the referral file needs a write. Another sample of the same members needs none.
-type referralSummary map[epoch.CohortID]referralSize
-
-type referralSize struct {
-	hasDescriptor              bool
-	trustedCount, packedLength int
-}
-
 // keepStored saves the cache soon after the first header, and then at growing intervals, until ctx ends.
 func (r *Resolver) keepStored(ctx context.Context) {
 	if changed := r.Changed(); r.GetLatestView() == nil {
@@ -70,19 +61,13 @@ func (r *Resolver) SaveCache() {
 	if r.config.Directory == "" || r.GetLatestView() == nil || !r.isDirty.Swap(false) {
 		return
 	}
-	files, summary := r.encodeFiles(), r.summarizeReferrals()
-	if r.referrals.storedSummary == nil || !maps.Equal(summary, r.referrals.storedSummary) {
-		files[referralFileName] = codec.Encode(r.listStoredReferrals())
-	}
-	r.referrals.storedSummary = summary
-	if err := r.writeFiles(files); err != nil {
-		r.referrals.storedSummary = nil
+	if err := r.writeFiles(r.encodeFiles()); err != nil {
 		r.isDirty.Store(true)
 		r.config.Logger.Debug("resolver cache was not stored", "error", err)
 	}
 }
 
-// encodeFiles returns the expected contents of the directory, by file name, except for the referral file.
+// encodeFiles returns the expected contents of the directory, by file name.
 func (r *Resolver) encodeFiles() map[string][]byte {
 	state := storedState{Contacts: append(r.ListContacts(), r.ListServers()...)}
 	views := r.getViews()
@@ -97,7 +82,7 @@ func (r *Resolver) encodeFiles() map[string][]byte {
 		}
 		state.Headers = append(state.Headers, update)
 	}
-	files := map[string][]byte{stateFileName: codec.Encode(state)}
+	files := map[string][]byte{stateFileName: codec.Encode(state), referralFileName: codec.Encode(r.listStoredReferrals())}
 	if r.seated.Load() {
 		for _, cached := range r.descriptors.listDescriptors() {
 			if _, info := r.findDescriptor(cached.cohort.Digest); info != nil {
@@ -148,22 +133,6 @@ func (r *Resolver) loadCache() error {
 	}
 	r.contacts.addAddresses(state.Contacts...)
 	return errors.Join(r.loadReferrals(), r.loadDescriptors())
-}
-
-// summarizeReferrals returns how much is known of the cohorts that listStoredReferrals lists.
-func (r *Resolver) summarizeReferrals() referralSummary {
-	headers, summary := r.getViews(), referralSummary{}
-	for _, view := range headers[max(len(headers)-2, 0):] {
-		for index := range view.CountCohorts() {
-			id := view.GetCohortID(index)
-			if r.FindCachedCohort(id) != nil {
-				summary[id] = referralSize{hasDescriptor: true}
-			} else if packed := r.referrals.getPacked(id); len(packed.members) > 0 {
-				summary[id] = referralSize{trustedCount: packed.trustedCount, packedLength: len(packed.members)}
-			}
-		}
-	}
-	return summary
 }
 
 // listStoredReferrals returns members of the cohorts of the last two headers, from referrals and descriptors.

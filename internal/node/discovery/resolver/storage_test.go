@@ -2,7 +2,6 @@ package resolver
 
 import (
 	"context"
-	"path/filepath"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -10,7 +9,6 @@ import (
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
-	"example.com/cohortnet/internal/storage"
 	"example.com/cohortnet/internal/testing/faultfs"
 	"example.com/cohortnet/internal/testing/testnet/memnet"
 )
@@ -124,48 +122,6 @@ func TestDescriptorIsFetchedFromPeersFirstDuringAnOutage(t *testing.T) {
 		_, err := r.GetCohort(t.Context(), &signed.Header, 1)
 		if elapsed := time.Since(start); err != nil || elapsed > memnet.RoundTripTime {
 			t.Errorf("err=%v after %v, expected the descriptor after one round trip", err, elapsed)
-		}
-	})
-}
-
-// writeCountingFS counts the replacements of each file by its name.
-type writeCountingFS struct {
-	storage.FS
-	writeCounts map[string]int
-}
-
-func (f writeCountingFS) Rename(from, to string) error {
-	f.writeCounts[filepath.Base(to)]++
-	return f.FS.Rename(from, to)
-}
-
-func TestReferralFileIsWrittenOnlyAfterItsCohortsChange(t *testing.T) {
-	directory := t.TempDir()
-	synctest.Test(t, func(t *testing.T) {
-		f, disk := newFixture(t), writeCountingFS{faultfs.New(), map[string]int{}}
-		f.publishEpoch()
-		config := f.newConfig(directory)
-		config.FS = disk
-		r := New(config)
-		_, err := r.LocateTopic(t.Context(), record.TopicID{}, 0)
-		f.check(err)
-		for range 3 {
-			r.isDirty.Store(true)
-			r.SaveCache()
-		}
-		if disk.writeCounts[stateFileName] != 3 || disk.writeCounts[referralFileName] != 1 {
-			t.Errorf("writeCounts=%v, expected 3 of the state and 1 of the referrals", disk.writeCounts)
-		}
-
-		next := f.publishEpoch()
-		_, err = r.AddHeader(next)
-		f.check(err)
-		r.SaveCache()
-		id := next.Header.GetCohortID(0)
-		f.check(r.FetchReferrals(t.Context(), []epoch.CohortID{id}))
-		r.SaveCache()
-		if !New(config).hasTrustedMembers(id) {
-			t.Errorf("no member of cohort=%s was stored", id)
 		}
 	})
 }
