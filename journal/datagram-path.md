@@ -57,7 +57,7 @@ A run of 0ebe22f with a shorter settling time completed 76%.
 
 - **Short handlers.** `IsShort` is opt-in, because a handler that blocks would stop the socket. Waiting for the context, any call of the endpoint, and a contended seat mutex start a
   new reader. After a wait of 5 ms in the socket, requests go through the class queues again. Systems without arrival times never run a handler inline, since the backlog would be invisible.
-  A watchdog timer for each handler was not built: an earliest timer wakes the thread that the change saves. So one slow input of a seat delays that peer's reads until it ends.
+  A timer for each handler would wake the thread that the change saves, so [only the methods of seats have one](cpu-at-full-size.md).
 - **Registrations** with explicit addresses run 16 times per lease. The peer's one loop wakes them within 3 s of a clock step or a suspension, instead of 1 s.
   Those with the default address have 10 s to publish a new one, so the peer wakes them when it changes.
 - **Idle peers:** 3,000 took 0.20 cores before and 0.16 after, one run each: 0.067 and 0.053 per 1,000. Their sleeps fell from 3,991 to 3,378 per second. A quarter of the rest is the signatures of check-ins.
