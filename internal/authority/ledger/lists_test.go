@@ -201,3 +201,29 @@ func BenchmarkListDraw(b *testing.B) {
 		c.drawLists(&epoch.Header{}, shuffle)
 	}
 }
+
+func TestChangingRoundTripsDrawNoSeatsAndDelayNoRotation(t *testing.T) {
+	t.Parallel()
+	runEpoch := func(changeCount int) (activationTimes []int64, headerCount uint64) {
+		c := newSingleAuthorityChain(t, func(p *epoch.Parameters) { p.EpochDuration, p.CohortCount = 300_000, 4 })
+		c.addLocatedHosts(0, 10)
+		batch := Batch{Presence: newJoinBatch(0, changeCount).Presence}
+		for first := c.commitUntilHeader(); c.now < first.ActivatesAt+c.Parameters().EpochDuration; {
+			for i := range batch.Presence {
+				batch.Presence[i].RoundTrip = uint8(1 + 100*(c.Height()%2))
+			}
+			c.commitUnanimously(batch)
+		}
+		for _, signed := range c.Headers() {
+			if slices.ContainsFunc(listIndexes(0, 4), signed.Header.IsCreatorOf) {
+				activationTimes = append(activationTimes, signed.Header.ActivatesAt)
+			}
+		}
+		return activationTimes, c.GetLatestHeader().Generation
+	}
+	expected, quietCount := runEpoch(0)
+	actual, headerCount := runEpoch(2)
+	if !slices.Equal(actual, expected) || headerCount <= quietCount || headerCount > 1+300_000/minListInterval {
+		t.Errorf("cohorts start at %v, expected %v; headerCount=%d, and %d without changes", actual, expected, headerCount, quietCount)
+	}
+}

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -141,4 +142,44 @@ func BenchmarkTargetPopulation(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestLoadCoversEveryValidTicketAfterRandomClaims(t *testing.T) {
+	t.Parallel()
+	const keyCount, stepCount = 3, 600
+	type issuedTicket struct {
+		slot slotKey
+		*epoch.Ticket
+	}
+	c := newSingleAuthorityChain(t, func(p *epoch.Parameters) { p.CohortCount, p.TopicSlotCount, p.TicketLifetime = 1, 1, p.MaxLease })
+	c.startNetwork(4)
+	c.state.DrawsResumeAt = c.now + 1_000*testHour
+	random, topics, halvedCount := rand.New(rand.NewPCG(1, 1)), listTestTopics(3, 0), 0
+	var issued []issuedTicket
+	for step := range stepCount {
+		claim := newTicketClaim(100+random.IntN(keyCount), topics[random.IntN(len(topics))], uint8(2*random.IntN(3)))
+		claim.HasLongLease = random.IntN(8) > 0
+		restored, err := Decode(c.genesis, c.Encode())
+		requireSuccess(t, err)
+		c.executeBlock = func(blockTime int64, transactions [][]byte) {
+			c.ExecuteBlock(blockTime, transactions)
+			restored.ExecuteBlock(blockTime, transactions)
+		}
+		c.now += random.Int64N(30_000)
+		if c.commitUnanimously(Batch{Claims: []Claim{claim}}); !claim.IsRelease() && c.EvaluateClaim(&claim) == message.OutcomeGranted {
+			issued = append(issued, issuedTicket{newSlotKey(claim.Key, *claim.Topic), c.GetTicket(&claim)})
+			expectEqual(t, "a short lease has a MinLease", !claim.HasLongLease && c.GetTicket(&claim).MinLease != 0, false)
+		}
+		issued = slices.DeleteFunc(issued, func(ticket issuedTicket) bool { return ticket.ExpiresAt <= c.now })
+		loads, minLoad := make(map[slotKey]int), 0
+		for _, ticket := range issued {
+			load := max(int(ticket.UnitCount)*int(epoch.UnitLease)/int(max(ticket.MinLease, epoch.UnitLease)), loads[ticket.slot])
+			minLoad, loads[ticket.slot] = minLoad+load-loads[ticket.slot], load
+		}
+		if load := c.demand.layouts[c.GetLatestHeader().Generation].unitCounts[0]; load < minLoad || !bytes.Equal(restored.Encode(), c.Encode()) {
+			t.Fatalf("step=%d: load=%d, expected at least %d and the state of a restored ledger", step, load, minLoad)
+		}
+		halvedCount += min(c.demand.longUnitCount, 1)
+	}
+	expectEqual(t, "most steps have halved units", 2*halvedCount > stepCount, true)
 }
