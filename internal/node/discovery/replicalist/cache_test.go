@@ -32,6 +32,7 @@ type host struct {
 	*replicalist.Cache
 	client       *rpc.Client
 	mux          *rpc.Mux
+	authorities  []netip.AddrPort
 	header       atomic.Pointer[epoch.Header]
 	changed      chan struct{}
 	requestCount atomic.Int32
@@ -47,8 +48,9 @@ func (h *host) setHeader(header *epoch.Header) {
 	h.changed <- struct{}{}
 }
 
-func startHost(t *testing.T, links *linknet.Network, index int) *host {
+func startHost(t *testing.T, links *linknet.Network, index int, otherAuthorities ...netip.AddrPort) *host {
 	h := &host{mux: rpc.NewMux(record.NetworkID{}), changed: make(chan struct{}, 1)}
+	h.authorities = append([]netip.AddrPort{linknet.GetAddress(authorityIndex)}, otherAuthorities...)
 	endpoint := links.OpenEndpoint(linknet.GetAddress(index), netem.AccessLink{}, transport.Config{
 		Handler: func(ctx context.Context, from netip.AddrPort, request []byte) []byte {
 			h.requestCount.Add(1)
@@ -58,7 +60,7 @@ func startHost(t *testing.T, links *linknet.Network, index int) *host {
 	h.client = rpc.NewEndpointClient(endpoint, endpoint, record.NetworkID{})
 	h.Cache = replicalist.New(replicalist.Config{
 		Client: h.client, Mux: h.mux, FilterHints: resolver.FilterHints,
-		ListAuthorities: func() []netip.AddrPort { return []netip.AddrPort{linknet.GetAddress(authorityIndex)} },
+		ListAuthorities: func() []netip.AddrPort { return h.authorities },
 	})
 	ctx, cancel := context.WithCancel(context.Background())
 	var tasks sync.WaitGroup
@@ -195,13 +197,14 @@ func TestFalseOffersDisplaceNoOfferOfAnAuthority(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		links := linknet.New(t)
 		header, lists := newList(1, 0, 2)
-		victim, authority, liar := startHost(t, links, 1), startHost(t, links, authorityIndex), links.NewClient(record.NetworkID{})
+		victim, authority := startHost(t, links, 1, linknet.GetAddress(authorityIndex+1)), startHost(t, links, authorityIndex)
+		liars := []*rpc.Client{links.NewClient(record.NetworkID{}), startHost(t, links, authorityIndex+1).client}
 		_, pages := epoch.BuildListPages(lists[sharedList])
 		for index := range 400 {
 			if index == 200 {
 				rpc.OfferPage.Send(authority.client, &message.PageOffer{Generation: 1, List: sharedList, Page: pages[0]}, linknet.GetAddress(1))
 			}
-			rpc.OfferPage.Send(liar, &message.PageOffer{Generation: 1, List: sharedList}, linknet.GetAddress(1))
+			rpc.OfferPage.Send(liars[index%len(liars)], &message.PageOffer{Generation: 1, List: sharedList}, linknet.GetAddress(1))
 			time.Sleep(10 * time.Millisecond)
 		}
 		victim.setHeader(header)

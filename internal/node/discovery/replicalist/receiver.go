@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/netip"
 	"slices"
+	"sync"
 	"time"
 
 	"example.com/cohortnet/internal/format/epoch"
@@ -13,8 +14,8 @@ import (
 )
 
 const (
-	// maxWaitingOfferCount bounds the offers that wait for their header, and maxOfferWait the time for which they do.
-	maxWaitingOfferCount = 64
+	// maxWaitingOfferCount bounds the offers of one queue that wait for their header, and maxOfferWait the time for which they do.
+	maxWaitingOfferCount = 80 // above the 65 lists of a region
 	maxOfferWait         = 30 * time.Second
 	// Refreshes of the header for such offers are minRefreshDelay to maxRefreshDelay apart. Anyone can send an
 	// offer with a generation that does not exist.
@@ -41,42 +42,43 @@ type Receiver struct {
 	cache      *Cache
 	headers    HeaderSource
 	getAddress func() netip.AddrPort
-	// The offers of the authorities have their own queue, because each is sent once and anyone can fill the other.
-	offers, authorityOffers chan *message.PageOffer
+	arrived    chan struct{}
 
-	// The other fields belong to Run.
-	waiting []waitingOffer
+	mutex sync.Mutex
+	// waiting has a queue for each authority, which sends an offer only once, and one at the zero address for all other senders.
+	waiting map[netip.AddrPort][]waitingOffer
 	// forwarded holds, by list, the draw whose page the host has passed on.
 	forwarded map[epoch.ListID]epoch.ListInfo
 }
 
 type waitingOffer struct {
 	*message.PageOffer
-	expiresAt       time.Time
-	isFromAuthority bool
+	expiresAt time.Time
 }
 
 // NewReceiver adds the handler for offers to the Mux of cache, which must have one and a Client. getAddress returns the host's public address.
 func NewReceiver(cache *Cache, headers HeaderSource, getAddress func() netip.AddrPort) *Receiver {
 	r := &Receiver{
 		cache: cache, headers: headers, getAddress: getAddress, forwarded: make(map[epoch.ListID]epoch.ListInfo),
-		offers: make(chan *message.PageOffer, maxWaitingOfferCount), authorityOffers: make(chan *message.PageOffer, maxWaitingOfferCount),
+		arrived: make(chan struct{}, 1), waiting: make(map[netip.AddrPort][]waitingOffer),
 	}
 	rpc.OfferPage.Handle(cache.config.Mux, r.handleOffer)
 	return r
 }
 
 func (r *Receiver) handleOffer(_ context.Context, from netip.AddrPort, offer *message.PageOffer) (*rpc.Empty, error) {
-	queue := r.offers
-	if slices.Contains(r.cache.config.ListAuthorities(), from) {
-		queue = r.authorityOffers
+	if !slices.Contains(r.cache.config.ListAuthorities(), from) {
+		from = netip.AddrPort{}
 	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	queue := r.waiting[from]
+	r.waiting[from] = append(queue[max(len(queue)+1-maxWaitingOfferCount, 0):], waitingOffer{offer, time.Now().Add(maxOfferWait)})
 	select {
-	case queue <- offer:
-		return &rpc.Empty{}, nil
+	case r.arrived <- struct{}{}:
 	default:
-		return nil, rpc.ErrOverloaded
 	}
+	return &rpc.Empty{}, nil
 }
 
 // Run processes offers, and confirms the host's slots after each draw, until ctx ends. It uses no timer while neither is due.
@@ -85,18 +87,12 @@ func (r *Receiver) Run(ctx context.Context) {
 	confirmations := retryTimer{backoff: request.Backoff{Initial: 2 * minConfirmationDelay, Max: maxConfirmationDelay}}
 	for ctx.Err() == nil {
 		changed, header := r.headers.Changed(), r.headers.GetLatestHeader()
-		r.waiting = slices.DeleteFunc(r.waiting, func(offer waitingOffer) bool {
-			return r.applyOffer(header, offer.PageOffer) || time.Now().After(offer.expiresAt)
-		})
-		refreshes.setActive(len(r.waiting) > 0)
+		refreshes.setActive(r.applyOffers(header))
 		confirmations.setActive(len(r.listUnconfirmedSlots(header)) > 0)
 		select {
 		case <-ctx.Done():
 		case <-changed:
-		case offer := <-r.offers:
-			r.addOffer(header, offer, false)
-		case offer := <-r.authorityOffers:
-			r.addOffer(header, offer, true)
+		case <-r.arrived:
 		case <-refreshes.expired:
 			refreshes.expired = nil
 			r.refreshHeader(ctx)
@@ -107,15 +103,19 @@ func (r *Receiver) Run(ctx context.Context) {
 	}
 }
 
-// addOffer applies offer or lets it wait. Beyond maxWaitingOfferCount it drops the oldest offer, and that of an authority last.
-func (r *Receiver) addOffer(header *epoch.Header, offer *message.PageOffer, isFromAuthority bool) {
-	if r.applyOffer(header, offer) {
-		return
+// applyOffers removes the offers that are finished under header or have expired, and reports whether others remain.
+func (r *Receiver) applyOffers(header *epoch.Header) (isWaiting bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for sender, queue := range r.waiting {
+		r.waiting[sender] = slices.DeleteFunc(queue, func(offer waitingOffer) bool {
+			return r.applyOffer(header, offer.PageOffer) || time.Now().After(offer.expiresAt)
+		})
+		if len(r.waiting[sender]) == 0 {
+			delete(r.waiting, sender)
+		}
 	}
-	if r.waiting = append(r.waiting, waitingOffer{offer, time.Now().Add(maxOfferWait), isFromAuthority}); len(r.waiting) > maxWaitingOfferCount {
-		index := max(slices.IndexFunc(r.waiting, func(other waitingOffer) bool { return !other.isFromAuthority }), 0)
-		r.waiting = slices.Delete(r.waiting, index, index+1)
-	}
+	return len(r.waiting) > 0
 }
 
 // applyOffer caches the page of offer if it belongs to header and lists the host, and passes it on if that is the
