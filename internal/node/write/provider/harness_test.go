@@ -137,6 +137,8 @@ type harness struct {
 	isBanned, isReachable atomic.Bool
 	// isBehindNAT makes the authority observe another port, and the members none.
 	isBehindNAT atomic.Bool
+	// areShortLeasesDeferred makes the authority defer each request that a ticket with a MinLease does not satisfy.
+	areShortLeasesDeferred atomic.Bool
 	// maxRequestLength, if positive, drops longer requests.
 	maxRequestLength atomic.Int64
 	// isSlotBound follows the granted ticket requests and releases for the topic.
@@ -247,6 +249,8 @@ func (h *harness) rewriteCheckIn(requestFrame, responseFrame []byte) ([]byte, er
 		h.changeReportCount.Add(1)
 	case ticket.UnitCount > 0 && unitLimit != 0 && int32(ticket.UnitCount) > unitLimit:
 		response.Outcome, response.Ticket = message.OutcomeUnitLimit, nil
+	case ticket.UnitCount > 0 && !ticket.HasLongLease && h.areShortLeasesDeferred.Load():
+		response.Outcome, response.Ticket, response.RetryAfter = message.OutcomeDeferred, nil, 5_000
 	default:
 		h.isSlotBound.Store(ticket.UnitCount > 0)
 		h.grantedUnitCount.Store(int32(ticket.UnitCount))

@@ -63,10 +63,11 @@ func (i *intent) hasLeaseBelow(lease int64) bool {
 	return i.isAdvertisement() && i.Advertisement.Lease.Milliseconds() < lease
 }
 
-// startTicketTask requests a ticket that admits the leases of the saved, the running and the latest intent.
-func (w *worker) startTicketTask(t *task, unitCount int, handleResult func(*epoch.Ticket, error)) {
+// startTicketTask requests a ticket that admits the leases of the saved and the running intent, and that of blocked, which can be nil.
+// A renewal omits the lease of a waiting change, for which the directory could defer it.
+func (w *worker) startTicketTask(t *task, unitCount int, blocked *operation, handleResult func(*epoch.Ticket, error)) {
 	requestTicket := w.provider.config.Authorities.RequestLongTicket
-	if w.state.saved.hasLeaseBelow(epoch.LongLease) || w.state.getLatestIntent().hasLeaseBelow(epoch.LongLease) || !w.core.HasLongLeases() {
+	if w.state.saved.hasLeaseBelow(epoch.LongLease) || blocked != nil && blocked.intent.hasLeaseBelow(epoch.LongLease) || !w.core.HasLongLeases() {
 		requestTicket = w.provider.config.Authorities.RequestTicket
 	}
 	var ticket *epoch.Ticket
@@ -147,7 +148,7 @@ func (w *worker) requestSpareUnits(now int64) {
 		return
 	}
 	w.spareRetryAt = now + p.getParameters().MaxLease/2
-	w.startTicketTask(&w.spareTask, unitCount, func(ticket *epoch.Ticket, err error) {
+	w.startTicketTask(&w.spareTask, unitCount, nil, func(ticket *epoch.Ticket, err error) {
 		if err == nil && int(ticket.UnitCount) >= unitCount {
 			w.setTicket(ticket)
 			w.spareRetryAt = 0
@@ -157,7 +158,7 @@ func (w *worker) requestSpareUnits(now int64) {
 
 // startTicketRequest reports whether it has started one. blocked is the operation that cannot proceed without the ticket, or nil.
 func (w *worker) startTicketRequest(unitCount int, blocked *operation) bool {
-	p, needsShortLease := w.provider, w.ticketTask.err == nil && w.state.getLatestIntent().hasLeaseBelow(w.grant.Ticket.MinLease)
+	p, needsShortLease := w.provider, w.ticketTask.err == nil && blocked != nil && blocked.intent.hasLeaseBelow(w.grant.Ticket.MinLease)
 	if time.Now().Before(w.pausedUntil) && unitCount == w.requestedUnitCount && !needsShortLease {
 		return false
 	}
@@ -169,7 +170,7 @@ func (w *worker) startTicketRequest(unitCount int, blocked *operation) bool {
 	isSlotBeingReleased := p.hasWorker(func(other *worker) bool {
 		return other != w && other.state.withdrawnAt > other.releasedAt && !other.state.getLatestIntent().isAdvertisement()
 	})
-	w.startTicketTask(&w.ticketTask, unitCount, func(ticket *epoch.Ticket, err error) {
+	w.startTicketTask(&w.ticketTask, unitCount, blocked, func(ticket *epoch.Ticket, err error) {
 		switch {
 		case err == nil:
 			w.setTicket(ticket)
@@ -180,10 +181,13 @@ func (w *worker) startTicketRequest(unitCount int, blocked *operation) bool {
 		case errors.Is(err, ErrTopicLimit) || errors.Is(err, enrollment.ErrBanned):
 			w.pausedUntil = time.Now().Add(refusalDelay)
 		}
+		if err != nil && blocked != nil {
+			return // The attempts of a change postpone no renewal of the ticket.
+		}
 		now := p.config.Clock.Now().UnixMilli()
 		parameters := p.getParameters()
 		w.retryAt = now + min(min(w.grant.Ticket.ExpiresAt-now, parameters.TicketLifetime/2)/ticketRetryDivisor, parameters.MaxLease/2)
-		if err != nil && blocked == nil && w.grant.Ticket.ExpiresAt > now {
+		if err != nil && w.grant.Ticket.ExpiresAt > now {
 			p.config.Logger.Warn("cannot renew a ticket", "topic", w.state.topic, "expires_at", time.UnixMilli(w.grant.Ticket.ExpiresAt), "error", err)
 		}
 	})
