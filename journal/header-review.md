@@ -11,6 +11,8 @@ as superseded authorities and as a user of the older programs. Each fault has a 
 |---|---|---|---|
 | Wrong answer: a seeker that knew the current authorities used seat keys that superseded ones had forged | It merged the forged entry into a genuine proof of the same authorities. Their successors linked to that proof, which kept it | The first proof of later authorities evicts every earlier proof | `TestLinkDoesNotVouchForMergedEntries` |
 | Wrong answer: a forged layout assigned a topic to another genuine cohort, whose certificate proves it empty | The whole header that admitted the forgery was evicted by the same insertion. The forgery was then the newest view with that cohort's entry | The latest header must be whole too | `TestSupersededLayoutDoesNotOutlastTheWholeHeader` |
+| Panic in the HTTP relay of a node that only looks up | For an unknown destination it read the latest whole header, which is nil while it has only a proof of an announced one | It downloads that header | `TestRelayWithoutTheWholeAnnouncedHeaderForwardsToItsMembers` |
+| Relayed seekers lost the replicas of split topics, and fell back on members | A relay forwarded only to descriptors' hosts and passed on no list page, but those replicas now come from the whole roster | It also fetches the lists of the request's topic, first pages first. All lists would exceed its cache | `TestRelayForwardsToTheHostsOfReplicaLists` |
 | A peer with generation 2 could not fetch generation 1, and blamed every server | A difference to a header without a link took its base's decisions for the link. One `authority set` before the second header sufficed | No link, no decisions | `TestDifferenceRebuildsEveryHeaderFromEveryOther` |
 | An unsigned announcement of 167 bytes cost 7 ms | It named 2,048 stripe sets without sending them, and the receiver hashed each | Each added element needs a section: 1 µs | `TestDifferenceCannotAddElementsWithoutSections` |
 | An honest server was banned for "proof lacks its header" | The seeker had skipped the header: a concurrent watch had replaced the view with the omitted sections, or the server had missed a change of the authorities | A response with a header is unverifiable, not invalid. A liar gains what withholding gives it | `TestServerIsBlamedOnlyIfItOmitsTheHeaderOfItsSnapshot` |
@@ -44,10 +46,10 @@ The activation counts no seekers, because they never check in. `TestActivationWa
 - Differences between all pairs of seven headers, with barriers, shrinking lists and extra extensions. Bases stop at a barrier, and a client of another history fails the fingerprint and gets whole headers.
 - Every caller of `pin`, `poll` and `resolve` sends the query; only `SearchDescriptor` did not, harmlessly. Relays pass the padding on, and health probes and the libp2p adapter use the seeker.
   `readnet` has an earlier genesis than its headers, so all its tests now run as on an upgraded network.
-- Only `ModeSeek` takes proofs. It has no admission, relay service or seat, and a data directory that changes its mode drops them.
+- Only `ModeSeek` takes proofs. It has no admission, UDP relay or seat, and a data directory that changes its mode drops them.
 
 ## Open
 
 - A seeker with only proofs of the current authorities rejects a header of earlier ones beyond a link. It gets no partial sample from a cohort that ended before that change.
-- A relay passes on no list page, so a relayed seeker uses referrals instead of replica lists.
+- A relay downloads a topic's whole lists, once per draw, for a destination that is in none. That load on the authorities was not measured at full size.
 - A whole header's layout is not validated. Superseded authorities can crash a client that has seen no later ones, as in the third release.

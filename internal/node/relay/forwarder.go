@@ -105,7 +105,7 @@ func (f *Forwarder) forwardFrame(ctx context.Context, client limit.Host, destina
 func (f *Forwarder) callDestination(ctx context.Context, destination netip.AddrPort, frame []byte, validateFrame func([]byte) error) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	if err := f.checkDestination(ctx, destination); err != nil {
+	if err := f.checkDestination(ctx, destination, frame); err != nil {
 		return nil, err
 	}
 	if err := validateFrame(frame); err != nil {
@@ -120,11 +120,11 @@ func (f *Forwarder) callDestination(ctx context.Context, destination netip.AddrP
 	return response, nil
 }
 
-func (f *Forwarder) checkDestination(ctx context.Context, destination netip.AddrPort) error {
+func (f *Forwarder) checkDestination(ctx context.Context, destination netip.AddrPort, frame []byte) error {
 	if f.config.Resolver.IsListed(destination) {
 		return nil
 	}
-	switch err := f.config.Resolver.FetchListing(ctx, destination); {
+	switch err := f.config.Resolver.FetchListing(ctx, destination, findTopic(frame)); {
 	case f.config.Resolver.IsListed(destination):
 		return nil
 	case err != nil:

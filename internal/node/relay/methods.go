@@ -1,9 +1,12 @@
 package relay
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/network/rpc"
 )
@@ -19,7 +22,7 @@ type method interface {
 // findReadMethod returns the method of frame if it changes nothing and its responses prove themselves, and otherwise nil.
 func findReadMethod(frame []byte) method {
 	for _, m := range [...]method{
-		&rpc.Resolve, &rpc.GetTimestamp, &rpc.GetBoundedTimestamp, &rpc.Introduce,
+		&rpc.Resolve, &rpc.GetTimestamp, &rpc.GetBoundedTimestamp, &rpc.Introduce, &rpc.GetListPages,
 		&rpc.Pin, &rpc.FetchRanks, &rpc.FetchKey, &rpc.FetchTag, &rpc.FetchShardTree, &rpc.Poll, &rpc.FetchShardDelta, &rpc.FetchBundle, &rpc.ProveKey,
 	} {
 		if m.Matches(frame) {
@@ -27,6 +30,27 @@ func findReadMethod(frame []byte) method {
 		}
 	}
 	return nil
+}
+
+// findTopic returns the topic of a request that replicas answer, and nil for any other frame.
+func findTopic(frame []byte) *record.TopicID {
+	return cmp.Or(
+		decodeTopic(rpc.Pin, frame, func(r *message.PinRequest) record.TopicID { return r.Topic }),
+		decodeTopic(rpc.FetchRanks, frame, func(r *message.FetchRanksRequest) record.TopicID { return r.Topic }),
+		decodeTopic(rpc.FetchKey, frame, func(r *message.FetchKeyRequest) record.TopicID { return r.Shard.Topic }),
+		decodeTopic(rpc.FetchTag, frame, func(r *message.FetchTagRequest) record.TopicID { return r.Topic }),
+		decodeTopic(rpc.FetchShardTree, frame, func(r *message.FetchShardTreeRequest) record.TopicID { return r.Topic }),
+		decodeTopic(rpc.FetchShardDelta, frame, func(r *message.FetchShardDeltaRequest) record.TopicID { return r.Shard.Topic }),
+	)
+}
+
+// decodeTopic returns nil unless frame is a well-formed request for m.
+func decodeTopic[Request, Response any](m rpc.Method[Request, Response], frame []byte, getTopic func(*Request) record.TopicID) *record.TopicID {
+	request, err := m.DecodeRequest(frame)
+	if err != nil {
+		return nil
+	}
+	return new(getTopic(request))
 }
 
 // validateRead decodes frame, because its destination would penalize the relay for a malformed one.

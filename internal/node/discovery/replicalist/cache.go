@@ -177,6 +177,13 @@ func (c *Cache) ListSlots(header *epoch.Header, address netip.AddrPort) (slots [
 	return slots
 }
 
+// HasHost reports whether any cached page lists address.
+func (c *Cache) HasHost(address netip.AddrPort) bool {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return slices.ContainsFunc(c.lists, func(cached *list) bool { return cached.findSlot(address) >= 0 })
+}
+
 // findSlot returns the slot of address in the cached pages, or -1.
 func (l *list) findSlot(address netip.AddrPort) int {
 	for index, page := range l.pages {
