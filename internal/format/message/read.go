@@ -26,7 +26,7 @@ type PinRequest struct {
 	_     struct{} `cbor:",toarray"`
 	Topic record.TopicID
 	// KnownRoot is the index root of a snapshot that the client holds, and KnownTimestamp the
-	// timestamp of its checkpoint. The server does not send that snapshot again.
+	// timestamp of its checkpoint. The server does not send that snapshot again. Without a timestamp, see RequestVersion.
 	KnownRoot      merkle.Hash
 	KnownTimestamp int64
 	// KnownGeneration is the generation of the client's latest header.
@@ -45,6 +45,19 @@ type PinRequest struct {
 func (r *PinRequest) IsKnown(proof *snapshot.IndexProof) bool {
 	checkpoint := &proof.Certificate.Checkpoint
 	return checkpoint.Root == r.KnownRoot && checkpoint.Timestamp == r.KnownTimestamp
+}
+
+// RequestVersion asks a replica for the snapshot with id instead of its best one. A client that holds no snapshot
+// does not need KnownRoot, which carries id.
+func (r *PinRequest) RequestVersion(id VersionID) {
+	r.KnownRoot, r.KnownTimestamp = merkle.Hash{}, 0
+	copy(r.KnownRoot[:], id[:])
+}
+
+// GetRequestedVersion returns the argument of RequestVersion, or false.
+func (r *PinRequest) GetRequestedVersion() (id VersionID, isRequested bool) {
+	id = VersionID(r.KnownRoot[:len(id)])
+	return id, r.KnownTimestamp == 0 && id != VersionID{}
 }
 
 // FindCohort returns the element of KnownCohorts for id, or nil.

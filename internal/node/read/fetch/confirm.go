@@ -117,11 +117,18 @@ func (s *pinSearch) confirmVersion(ctx context.Context, offered *Pin) *Pin {
 	}
 	s.requestMissingBallots(r, offered)
 	votes := s.waitForVotes(ctx, offered, offeredAt)
+	if s.hasRequestedVersion && len(s.unconfirmed) == 1 {
+		// The extra ballots may have confirmed the first offer. Its deniers would otherwise delay each lookup and keep their rank.
+		if first := s.tally.countVotes(s.unconfirmed[0].VersionID); first.getMargin() >= minMargin {
+			return s.selectBestConfirmed()
+		}
+	}
 	s.unconfirmed = append(s.unconfirmed, offered)
 	isLast := len(s.unconfirmed) >= maxUnconfirmedCount
+	hasAlternative := votes.getMargin() < minMargin && !isLast && s.requestCommonVersion()
 	if votes.getMargin() < minMargin && (len(s.unconfirmed) == 1 || len(s.unconfirmed) == maxUnconfirmedCount) {
 		s.requestBallots(r, extraBallotCount, true)
-		if isLast || len(votes.dissent) == 0 { // A dissenter's own offer is the next to be judged.
+		if isLast || len(votes.dissent) == 0 && !hasAlternative { // A dissenter's own offer is the next to be judged.
 			votes = s.waitForVotes(ctx, offered, offeredAt)
 		}
 	}
@@ -137,6 +144,29 @@ func (s *pinSearch) confirmVersion(ctx context.Context, offered *Pin) *Pin {
 		return nil
 	}
 	return s.selectBestConfirmed()
+}
+
+// requestCommonVersion makes the next call ask for a version that the ballots confirm, and reports whether there is one.
+// If a slot has two manifests, each replica loads only one, but all hold that of the previous slot.
+func (s *pinSearch) requestCommonVersion() bool {
+	common, isFound := s.tally.findCommonVersion()
+	if isFound {
+		s.commonVersion.Store(&common)
+		s.hasRequestedVersion = true
+	}
+	return isFound
+}
+
+// preferCommonHolders returns tier, which yields only the holders of s.commonVersion while that is set.
+func (s *pinSearch) preferCommonHolders(tier request.Tier) request.Tier {
+	listAll := tier.List
+	tier.List = func() []netip.AddrPort {
+		if common := s.commonVersion.Load(); common != nil {
+			return s.tally.countVotes(*common).holders
+		}
+		return listAll()
+	}
+	return tier
 }
 
 // waitForVotes returns the votes for the version of offered once they decide, or no answer is due any more.

@@ -92,6 +92,24 @@ type versionVotes struct {
 
 func (v *versionVotes) getMargin() int { return len(v.holders) - len(v.deniers) }
 
+// findCommonVersion returns the listed version with the largest margin, or false if that is below minMargin.
+// Of equal ones, it takes that which a ballot lists first.
+func (t *versionTally) findCommonVersion() (common message.VersionID, isFound bool) {
+	var listed []message.VersionID
+	t.mutex.Lock()
+	for _, b := range t.ballots {
+		listed = append(listed, b.listed...)
+	}
+	t.mutex.Unlock()
+	bestMargin := minMargin - 1
+	for _, version := range listed {
+		if votes := t.countVotes(version); votes.getMargin() > bestMargin {
+			common, bestMargin = version, votes.getMargin()
+		}
+	}
+	return common, bestMargin >= minMargin
+}
+
 func (t *versionTally) countVotes(version message.VersionID) (votes versionVotes) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

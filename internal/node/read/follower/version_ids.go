@@ -18,3 +18,9 @@ func (f *Follower) ListVersionIDs() (ids []message.VersionID) {
 	})
 	return ids
 }
+
+// FindCompleteVersion returns the best retained version with id that is complete for any seeker, or nil.
+func (f *Follower) FindCompleteVersion(id message.VersionID) *Version {
+	latestNow := f.config.Client.Now() + epoch.ClockAllowance
+	return f.findVersion(func(v *Version) bool { return v.Pin.VersionID == id && v.Pin.IsComplete(latestNow) })
+}

@@ -35,6 +35,9 @@ func (s *Service) handlePin(ctx context.Context, client netip.AddrPort, request 
 	if s.isUndecodable(view.proof, request) {
 		return nil, resolver.ErrEarlierRelease
 	}
+	if requested := s.findRequestedProof(request); requested != nil {
+		view.proof, view.isFromSeat = requested, false
+	}
 	response := &message.PinResponse{Proof: view.proof, Capacity: view.describeCapacity()}
 	switch {
 	case view.proof == nil:
@@ -54,6 +57,17 @@ func (s *Service) handlePin(ctx context.Context, client netip.AddrPort, request 
 	s.servedAt.Store(s.fetcher.Now())
 	s.startPrefetch()
 	return response, nil
+}
+
+// findRequestedProof returns the replica's snapshot for message.PinRequest.RequestVersion, or nil.
+func (s *Service) findRequestedProof(request *message.PinRequest) *snapshot.IndexProof {
+	id, isRequested := request.GetRequestedVersion()
+	if replica := s.getFollower(request.Topic); isRequested && replica != nil {
+		if version := replica.FindCompleteVersion(id); version != nil {
+			return version.Pin.Proof
+		}
+	}
+	return nil
 }
 
 func (s *Service) handleListVersions(ctx context.Context, client netip.AddrPort, probe *message.ServerProbe) (*message.VersionList, error) {
