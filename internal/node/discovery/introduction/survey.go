@@ -32,7 +32,7 @@ const (
 type regionSurvey struct {
 	// running holds replicas that had bandwidth to spare, oldest first.
 	running []surveyedReplica
-	// replicaCount is the median of the replicas' counts, and roundTrip that of their round trips.
+	// replicaCount is the median of the candidates' counts, and roundTrip that of their round trips.
 	replicaCount int
 	roundTrip    uint8
 }
@@ -116,9 +116,8 @@ func (s *Server) surveyRegion(ctx context.Context, topic record.TopicID, candida
 		if err != nil {
 			return
 		}
-		if roundTrips = append(roundTrips, epoch.QuantizeRoundTrip(time.Since(sentAt))); status.ReplicaCount > 0 {
-			counts = append(counts, int(status.ReplicaCount))
-		}
+		// An idle candidate votes 0. If it abstained, liars would be the majority of a prefix that they have inflated.
+		roundTrips, counts = append(roundTrips, epoch.QuantizeRoundTrip(time.Since(sentAt))), append(counts, int(status.ReplicaCount))
 		if status.ServesRecords && status.BitsPerSecond == 0 {
 			survey.running = append(survey.running, surveyedReplica{candidates[index], sentAt})
 		}

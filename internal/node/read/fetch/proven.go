@@ -23,6 +23,8 @@ const (
 	minDrawInterval = 10 * time.Second
 	// drawDelay lets the probes of the lookup end. A program that exits after one lookup causes no draw.
 	drawDelay = 2 * probeTimeout
+	// With 20% liars, regionFailureCount random servers all lie with probability 0.2%.
+	regionFailureCount = 4
 )
 
 // startDraw replaces the proven replicas of r in the background, if they are old or too few of its servers are near.
@@ -80,21 +82,43 @@ func (t hintTable) setProven(topic record.TopicID, replicas []netip.AddrPort, pr
 	t.topics.Add(topic, hints)
 }
 
-// listCachedCandidates returns the first count candidates of each region of r.replicaSet whose pages are cached. Those of the
-// client's own region come first, and each region's are in random order.
+// rankRegions returns the regions of r.replicaSet from the one that is probably nearest. A region moves back for each
+// regionFailureCount of its servers that have just failed, because liars can hold all of one list.
+func (c *Client) rankRegions(r *route) []int {
+	regions := r.replicaSet.ListRegions(c.guessRegion(r.replicaSet))
+	failureCounts := make([]int, len(r.replicaSet.Lists))
+	for rank, region := range regions {
+		servers := r.replicaSet.GetCandidates(c.config.Resolver.Lists(), region, 0, r.replicaSet.BaseCount)
+		if rank == 0 {
+			servers = appendDistinct(servers, r.holders)
+		}
+		for _, server := range servers {
+			if c.engine.GetPeer(server).IsAvoided() {
+				failureCounts[region]++
+			}
+		}
+	}
+	slices.SortStableFunc(regions, func(a, b int) int {
+		return cmp.Compare(failureCounts[a]/regionFailureCount, failureCounts[b]/regionFailureCount)
+	})
+	return regions
+}
+
+// listCachedCandidates returns the first count candidates of each region of r.replicaSet whose pages are cached. The regions
+// are in the order of rankRegions, and each region's candidates in random order.
 func (c *Client) listCachedCandidates(r *route, count int) (candidates []netip.AddrPort) {
-	for _, region := range r.replicaSet.ListRegions(c.guessRegion(r.replicaSet)) {
+	for _, region := range c.rankRegions(r) {
 		cached := r.replicaSet.GetCandidates(c.config.Resolver.Lists(), region, 0, count)
 		candidates = append(candidates, resolver.SampleAddresses(cached, len(cached))...)
 	}
 	return candidates
 }
 
-// fetchBaseReplicas caches the base replicas of the region that is probably nearest, and of as many next ones as an honest replica takes.
+// fetchBaseReplicas caches the base replicas of the first region of rankRegions, and of as many next ones as an honest replica takes.
 func (c *Client) fetchBaseReplicas(ctx context.Context, r *route) {
 	const minCount = 8 // All of them lie with probability 3e-6.
 	count := 0
-	for _, region := range r.replicaSet.ListRegions(c.guessRegion(r.replicaSet)) {
+	for _, region := range c.rankRegions(r) {
 		if count < minCount && ctx.Err() == nil {
 			replicas, _ := r.replicaSet.FetchCandidates(ctx, c.config.Resolver.Lists(), region, 0, r.replicaSet.BaseCount, c.listPageHolders(r)...) // The next region follows.
 			count += len(replicas)

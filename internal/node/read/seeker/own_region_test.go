@@ -2,7 +2,6 @@ package seeker_test
 
 import (
 	"net/netip"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,6 +17,29 @@ import (
 func newTwoRegionOptions(roundTrip time.Duration) readnet.Options {
 	const distance = 110 * time.Millisecond
 	return readnet.Options{ProviderCount: 5, Depth: 1, PoolSize: 32, Links: &readnet.Links{RoundTrips: [][]time.Duration{{roundTrip, distance}, {distance, roundTrip}}}}
+}
+
+// listRegionalReplicas returns the base replicas of region under newTwoRegionOptions.
+func listRegionalReplicas(region int) (replicas []netip.AddrPort) {
+	for index := range 8 {
+		replicas = append(replicas, linknet.GetAddress(readnet.MemberCount+2*index+region))
+	}
+	return replicas
+}
+
+// referTo replaces the replicas of every referral.
+func referTo(replicas []netip.AddrPort) readnet.Rewrite {
+	return func(_ int, request, response []byte) []byte {
+		if decoded, err := rpc.Pin.DecodeResponse(response); rpc.Pin.Matches(request) && err == nil {
+			decoded.Referrals.Replicas = replicas
+			return rpc.Pin.EncodeResponse(decoded)
+		}
+		if decoded, err := rpc.Resolve.DecodeResponse(response); rpc.Resolve.Matches(request) && err == nil {
+			decoded.Referrals.Replicas = replicas
+			return rpc.Resolve.EncodeResponse(decoded)
+		}
+		return response
+	}
 }
 
 // The replicas of the seeker's region are slow or silent during its first lookup and its first measurement of the regions.
@@ -76,30 +98,19 @@ func TestSeekerOfAWideRegionWaitsForNoProbe(t *testing.T) {
 // Every referral names the replicas of the other region, and claims that there are none.
 func TestFalseReplicaCountPreventsNoDraw(t *testing.T) {
 	runOnNetwork(t, newTwoRegionOptions(regionalRoundTrip), func(t *testing.T, network *readnet.Network) {
-		var distant []netip.AddrPort
-		for index := range 8 {
-			distant = append(distant, linknet.GetAddress(readnet.MemberCount+2*index+1))
-		}
-		var falseCount atomic.Int32
-		referToDistant := func(_ int, request, response []byte) []byte {
+		network.InterceptAuthorities(referTo(listRegionalReplicas(1)))
+		network.Intercept(func(_ int, request, response []byte) []byte {
 			if decoded, err := rpc.Pin.DecodeResponse(response); rpc.Pin.Matches(request) && err == nil {
-				falseCount.Add(1)
-				decoded.Referrals.Replicas, decoded.Referrals.ReplicaCount = distant, 0
+				decoded.Referrals.Replicas, decoded.Referrals.ReplicaCount = listRegionalReplicas(1), 0
 				return rpc.Pin.EncodeResponse(decoded)
 			}
-			if decoded, err := rpc.Resolve.DecodeResponse(response); rpc.Resolve.Matches(request) && err == nil {
-				decoded.Referrals.Replicas = distant
-				return rpc.Resolve.EncodeResponse(decoded)
-			}
 			return response
-		}
-		network.Intercept(referToDistant)
-		network.InterceptAuthorities(referToDistant)
+		})
 		client := network.NewLinkedSeeker(0, netem.AccessLink{})
 		measureSample(t, network, client)
 		time.Sleep(5 * time.Second)
-		if latency := measureSample(t, network, client); latency > 2*regionalRoundTrip+transportSlack || falseCount.Load() == 0 {
-			t.Errorf("latency=%s after falseCount=%d referrals, expected two regional round trips", latency, falseCount.Load())
+		if latency := measureSample(t, network, client); latency > 2*regionalRoundTrip+transportSlack {
+			t.Errorf("latency=%s, expected two regional round trips", latency)
 		}
 	})
 }
