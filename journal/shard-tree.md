@@ -64,7 +64,6 @@ An arena with reference counts would reach about 500 bytes. It needs an owner fo
 
 ## Open
 
-- Members keep a signed tree for about 35 s. If the root cohort then stalls, and a liar has hidden its last certificate, partial samples that pin it can get the hashes only from liars.
-  The samples shrink, but their bound holds. Version 3 has the same limit while the shards' cohorts run, since those drop the version.
+- [shard-tree-review.md](shard-tree-review.md) has what a hidden certificate can do during a stall.
 - A bundle has all hashes, 8 to 16 kB at 256 shards, and its request 8 kB of base roots. A replica of one stripe needs only its own, and the siblings above them.
 - One tag's proofs still grow with the shard count.

@@ -132,3 +132,24 @@ func TestLateReferralDoesNotCancelTheSecondVerifiedPass(t *testing.T) {
 		requireSample(t, client, network.Topic, seeker.SampleOptions{Count: 10}, 10)
 	})
 }
+
+// Every replica offers the hidden certificate without hashes. The members do so too while one seeker confirms the stall.
+func TestOlderOfferReplacesOneWithoutHashes(t *testing.T) {
+	runOnNetwork(t, readnet.Options{ProviderCount: 30, Depth: 1}, func(t *testing.T, network *readnet.Network) {
+		network.SetCondition(readnet.Condition{IsStalled: true})
+		time.Sleep(3 * time.Second) // The replicas load the last manifest.
+		client := network.NewSeeker()
+		hidden := network.RenewCertificate(requireSample(t, client, network.Topic, seeker.SampleOptions{Count: 10}, 10).Pin.Proof).OmitHashes()
+		time.Sleep(treeExpiry)
+		offerProof(network, hidden, func(int) bool { return true })
+		_, err := client.Sample(t.Context(), network.Topic, seeker.SampleOptions{Count: 10})
+		_ = requireRefusal(t, err, seeker.ReasonStale)
+		offerProof(network, hidden, isReplica)
+		time.Sleep(5 * time.Second)
+		for name, client := range map[string]*seeker.Seeker{"returning": client, "first-time": network.NewSeeker()} {
+			if !requirePartial(t, client, network.Topic, seeker.SampleOptions{Count: 10}).Pin.HasHashes() {
+				t.Errorf("seeker=%s has pinned the offer without hashes", name)
+			}
+		}
+	})
+}
