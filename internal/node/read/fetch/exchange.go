@@ -106,7 +106,7 @@ func (e exchange[Response]) listHolders(r *route) []request.Tier {
 func (e exchange[Response]) askHolders(ctx context.Context, r *route) error {
 	var overloadCount atomic.Int32
 	isOverloaded := func() bool { return overloadCount.Load() >= minOverloadCount }
-	call, hinted := e.call, r
+	call, hinted := excuseDenials(e.call, e.pin, r), r
 	e.call = func(ctx context.Context, server netip.AddrPort) (Response, error) {
 		response, err := call(ctx, server)
 		if rpc.IsOverload(err) {

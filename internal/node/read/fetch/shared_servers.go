@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/cohortnet/internal/format/epoch"
@@ -322,6 +323,20 @@ func (c *Client) planMemberPass(r *route, isOverloaded bool) *request.Pass {
 		pass.InitialCount, pass.IsFree = retryCallCount, true
 	}
 	return pass
+}
+
+// excuseDenials returns call, except that a shared server of r does not fail by lacking the version of pin when it replaces another
+// server. One hidden certificate would otherwise make the client drop its honest servers together with the liar.
+func excuseDenials[Response any](call request.Call[Response], pin *Pin, r *route) request.Call[Response] {
+	var callCount atomic.Int32
+	return func(ctx context.Context, server netip.AddrPort) (Response, error) {
+		isFirst := callCount.Add(1) == 1
+		response, err := call(ctx, server)
+		if !isFirst && server != pin.server && errors.Is(err, rpc.ErrUnavailable) && slices.Contains(r.sharedServers, server) {
+			err = fmt.Errorf("%w: %w", request.ErrInsufficient, err)
+		}
+		return response, err
+	}
 }
 
 // markUnverifiedProof is markInvalidProof for a shared server. That verifies only a sample of its certificates, so a

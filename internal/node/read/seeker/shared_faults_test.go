@@ -136,3 +136,27 @@ func TestStaleOfferWithReferralsIsReplacedByNearServer(t *testing.T) {
 		}
 	})
 }
+
+// One server offers a version that the others lack, and withholds its records. The others are right to deny it.
+func TestHiddenVersionCostsOnlyItsServer(t *testing.T) {
+	runWithSharedServers(t, 0, isNobody, func(t *testing.T, network *readnet.TopicNetwork, client readnet.LinkedSeeker) {
+		servers := client.Fetcher().ListSharedServers(network.Topics[0])
+		var fetchCount atomic.Int32
+		network.Intercept(func(_ int, request, response []byte) []byte {
+			if !rpc.FetchRanks.Matches(request) {
+				return response
+			}
+			switch count := fetchCount.Add(1); {
+			case count == 1:
+				return nil
+			case count <= 4:
+				return rpc.EncodeError(rpc.ErrUnavailable)
+			}
+			return response
+		})
+		requireSample(t, client.Seeker, network.Topics[1], seeker.SampleOptions{Count: 3}, 3)
+		if remaining := client.Fetcher().ListSharedServers(network.Topics[0]); len(remaining) < len(servers)-1 {
+			t.Errorf("remainingCount=%d of serverCount=%d, expected all but one", len(remaining), len(servers))
+		}
+	})
+}
