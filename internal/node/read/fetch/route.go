@@ -101,8 +101,9 @@ func (c *Client) listAllHolders(r *route) []netip.AddrPort {
 
 // prefersReplicas reports whether an unsplit topic has enough replicas to spare its members, through
 // which every new seeker passes. The count is unverified, so a member still gets the first hedge.
+// Working shared servers spare them too, and are measured already.
 func (r *route) prefersReplicas() bool {
-	return !r.isSplit && 2*r.countAllReplicas() >= r.header.GetSchedule(r.cohort.Index).Size && len(r.hints.replicas.Addresses) >= min(r.hints.replicas.Count, message.MaxReferralCount) &&
+	return !r.isSplit && len(r.sharedServers) < minPreferredCount && 2*r.countAllReplicas() >= r.header.GetSchedule(r.cohort.Index).Size && len(r.hints.replicas.Addresses) >= min(r.hints.replicas.Count, message.MaxReferralCount) &&
 		r.countAllReplicas() >= message.MaxReferralCount
 }
 

@@ -28,6 +28,8 @@ const (
 	// A client keeps up to sharedServerCount servers per shared stripe, and looks for more below minSharedServerCount.
 	// That many allow a triple hedge.
 	sharedServerCount, minSharedServerCount = 6, 1 + fetchHedgeCount
+	// minPreferredCount usable servers take precedence over a topic's own replicas.
+	minPreferredCount = 2
 	// maxSharedProbeCount bounds the probes of one refresh.
 	maxSharedProbeCount = 18
 	// A refresh follows its lookup after refreshDelay to twice that, so a client that exits after one lookup causes none.
@@ -82,9 +84,9 @@ func (c *Client) ListSharedServers(topic record.TopicID) []netip.AddrPort {
 }
 
 // listSharedServers returns the usable servers of a shared stripe that contains r.topic. After a change of the depth, those of the
-// earlier stripe stand in until the new one has as many. A topic with many replicas of its own has none.
+// earlier stripe stand in until the new one has as many. A single one yields to many replicas of the topic.
 func (c *Client) listSharedServers(r *route) (servers []netip.AddrPort) {
-	if r.isSplit || r.prefersReplicas() {
+	if r.isSplit {
 		return nil
 	}
 	c.shared.mutex.Lock()
@@ -101,6 +103,9 @@ func (c *Client) listSharedServers(r *route) (servers []netip.AddrPort) {
 		if cmp.Or(min(len(usable), minSharedServerCount)-min(len(servers), minSharedServerCount), known.refreshedAt.Compare(refreshedAt)) > 0 {
 			servers, refreshedAt = usable, known.refreshedAt
 		}
+	}
+	if len(servers) < minPreferredCount && r.prefersReplicas() {
+		return nil
 	}
 	return servers
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/node/read/seeker"
@@ -157,6 +158,31 @@ func TestHiddenVersionCostsOnlyItsServer(t *testing.T) {
 		requireSample(t, client.Seeker, network.Topics[1], seeker.SampleOptions{Count: 3}, 3)
 		if remaining := client.Fetcher().ListSharedServers(network.Topics[0]); len(remaining) < len(servers)-1 {
 			t.Errorf("remainingCount=%d of serverCount=%d, expected all but one", len(remaining), len(servers))
+		}
+	})
+}
+
+// The replicas of a popular topic are unmeasured and need ballots, so they are slower than the seeker's working shared servers.
+func TestReferredReplicasDoNotDisplaceSharedServers(t *testing.T) {
+	runWithSharedServers(t, 0, isNobody, func(t *testing.T, network *readnet.TopicNetwork, client readnet.LinkedSeeker) {
+		network.Intercept(func(_ int, request, frame []byte) []byte {
+			response, err := rpc.Pin.DecodeResponse(frame)
+			if !rpc.Pin.Matches(request) || err != nil {
+				return frame
+			}
+			for index := range message.MaxReferralCount {
+				response.Referrals.Replicas = append(response.Referrals.Replicas, linknet.GetAddress(index))
+			}
+			response.Referrals.ReplicaCount = message.MaxReferralCount
+			return rpc.Pin.EncodeResponse(response)
+		})
+		for index := range 2 {
+			startedAt := time.Now()
+			requireSample(t, client.Seeker, network.Topics[0], seeker.SampleOptions{Count: 3}, 3)
+			if latency := time.Since(startedAt); latency >= 3*nearRoundTrip {
+				t.Errorf("index=%d: latency=%s, expected two round trips of %s", index, latency, nearRoundTrip)
+			}
+			time.Sleep(2 * time.Second)
 		}
 	})
 }
