@@ -80,6 +80,8 @@ We deleted the neighbor lists for their results at 8,000 peers. Only a run at fu
 
 ## What stands in the way
 
+[A later review](shared-stripes-review.md) added servers to quiet networks, and repeated the loaded run.
+
 - No run has combined the large stripe with 10,000 lookups/s. Its updates take a parent 1.5 to 3 Mbit/s. A third of them are topic IDs and roots, which a child could derive.
 - A hidden certificate costs a detour to a member, until the seeker has dropped that server. [Confirmation](version-confirmation.md) would prevent it, for two more calls in every lookup.
 - **A quiet network is slower than with neighbor lists.** Below a few lookups per second and region there are no servers, and seekers probe the members again after a rotation, as first lookups do.
