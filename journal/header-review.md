@@ -24,7 +24,11 @@ A forged difference still costs 0.2, 0.3 or 0.8 ms at 16, 72 or 256 cohorts, aga
 ## "No known header lists the descriptor"
 
 A large run logged this against a peer. Outside `SearchDescriptor` no honest peer causes it: a server sends a descriptor only for a requested digest, and the query keeps that entry.
-The liar `garbage` flips a bit of a response that is nearly all descriptor, which gives exactly this text. The message now names the requested digest, so it no longer reads like a missing header.
+My first guess was the liar `garbage`, which flips a bit of a requested descriptor; that error now names the requested digest. But the runner's observer only polls headers.
+The source is `misroute`, which adds a forged descriptor to two thirds of its `resolve` responses, requested or not. The accusation was correct.
+
+`quick.json` with epochs of 20 s and 50 s of load, one run each: without liars, no process logged an invalid response. With 8 lying servers there were 64, against 7 addresses,
+and 10 had this text. The logs do not map addresses to liars.
 
 ## Earlier releases
 
