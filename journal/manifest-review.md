@@ -1,7 +1,7 @@
 # Review of checkpoint/3, aggregated reports and settled gaps
 
 This covers [compact-reports.md](compact-reports.md), [settled-gaps.md](settled-gaps.md), the cofactorless kernel, and the last fixes of [congestion.md](congestion.md).
-It found no wrong answer, fork or crash of the product. Active liars could make large topics stale, because all earlier measurements had silent ones.
+It found [one wrong answer](#receipts-of-a-running-predecessor), and no fork or crash of the product. Active liars could make large topics stale, because all earlier measurements had silent ones.
 
 ## Findings
 
@@ -35,13 +35,26 @@ We first blamed the ratings for `alternate`. A trace showed that honest forwarde
 A budget for each relay's own copies was rejected on paper: a relay serves a coordinator too rarely, so its burst would admit the whole attack for the first ten slots of each root cohort.
 Every member sees nearly every relayed proposal, so counting those has little variance. It also bounds the pairings. The three further forwarders each send about 36 kB per slot.
 
+## Receipts of a running predecessor
+
+A provider starts its escalation to a predecessor up to 5 s before that to the active cohort, and the predecessor's receipt ended the write. If the predecessor never learned of its replacement,
+and the successor's coordinators censored, the successor's members never held the record. After 11 minutes, samples of that shard were bounded although it lacked the provider.
+`TestCensoringSuccessorIsFlaggedDespiteReceiptsOfItsPredecessor` reproduces it with the members' pools: with a lease of 300 s, all 60 checkpoints after the first minute were unflagged, and now none is.
+With 30 s, both escalations start together, and one was.
+
+| Option | Verdict |
+|---|---|
+| Ignore the receipts of every predecessor | A provider that reaches only the predecessor gets no confirmation of a saved record. In an ordinary handover, a receipt in flight is lost. |
+| Confirm, but leave the renewal due | The provider escalates to the predecessor every 12 s instead of once per lease. |
+| **Confirm, and continue the write to the active owner** | Chosen. It applies only to a checkpoint from after a successor's activation, which an informed cohort does not certify as a receipt. |
+
+The comparison includes the earliest later owner: otherwise a liar could hold back a receipt until the second handover. The provisional receipts of a replaced cohort deferred the escalation to the active owner in the same way, and no longer do.
+A provider that learns of the successor between two writes reaches it only with its next renewal. No test runs this case with real seats.
+
 ## Not fixed
 
 - `pad` still misses the aim in two of four runs: one long proposal occupies a 2 Mbit/s relay for seconds. Refusing whole reports that could be aggregated would halve the longest one.
 - Root cohorts of version 3 have neither the allowance nor the further forwarders.
-- From reading only: a provider starts its escalation to a predecessor up to 5 s before that to the active cohort, and the predecessor's receipt ends the write. If an uninformed predecessor is still running,
-  and the successor's coordinators do not save the submission, a settled shard lacks that provider without a flag. That needs a predecessor that providers reach, but neither the authorities nor the successor, for 11 minutes.
-  The specification now names this limit. A fix needs a write that outlasts its receipt.
 - Not modeled: a liar that shows its proposal to only a quorum, and lying shard coordinators that certify several leaf roots per slot.
 
 ## Tried without result

@@ -7,6 +7,7 @@ import (
 
 	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
 )
 
@@ -139,3 +140,39 @@ func (h *ownerHistory) listPredecessors() (owners []*owner) {
 	}
 	return owners
 }
+
+// isCertifiedAfterReplacement reports whether a later owner can have been active when signer certified checkpoint.
+// signer has then missed that header, so no seal need pass its records on.
+func (r *Registration) isCertifiedAfterReplacement(signer *owner, checkpoint *snapshot.Checkpoint) bool {
+	if checkpoint.Kind != snapshot.KindState && !checkpoint.IsProvisional() {
+		return false
+	}
+	directory := r.config.Directory
+	for header := directory.GetLatestHeader(); header != nil; {
+		id := r.findOwnerID(header)
+		switch {
+		case id.Generation <= signer.id.Generation:
+			return false
+		case checkpoint.Timestamp >= header.FindCohortInfo(id).ActivatesAt:
+			return true
+		case id.Generation-1 <= signer.header.Generation:
+			return false
+		}
+		header = directory.FindHeader(id.Generation - 1)
+	}
+	return true
+}
+
+// requireOwnerReceipt keeps the requested write and its escalation time, although a replaced cohort has saved the record.
+// A settled gap relies on each provider to reach the active owner's state or flag. Call it before SetListed.
+func (r *Registration) requireOwnerReceipt(saved record.Record) {
+	switch {
+	case r.content.sample.IsWithdrawal() || r.provisional != nil && !saved.Supersedes(*r.provisional):
+	case r.requested.isSigned():
+		r.ownerEscalatesAt = min(r.ownerEscalatesAt, r.getEscalationTime(r.requested))
+	default:
+		r.ownerEscalatesAt = 0
+	}
+}
+
+func (r *Registration) needsOwnerReceipt() bool { return r.ownerEscalatesAt != Never }

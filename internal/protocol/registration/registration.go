@@ -109,6 +109,9 @@ type Registration struct {
 	listed *record.Record
 	// provisional is the record of the latest provisional receipt for the running request, or nil.
 	provisional *record.Record
+	// ownerEscalatesAt is Never unless only a replaced cohort is known to hold listed. The requested write then
+	// continues until the active owner returns a receipt, and is escalated to that owner from this time on.
+	ownerEscalatesAt int64
 	// unrenewed holds, in order, the later records that r has signed no due renewal of. The cohort can hold any of them.
 	unrenewed []record.Record
 	// lastIssuedAt is the latest issue time, and so sequence number, that the key is known to have used.
@@ -127,6 +130,7 @@ type Registration struct {
 func New(config Config) *Registration {
 	return &Registration{
 		config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), owners: ownerHistory{isTraced: map[uint64]bool{}}, status: Status{RenewsAt: Never},
+		ownerEscalatesAt: Never,
 	}
 }
 
@@ -156,7 +160,7 @@ func (r *Registration) startQueuedRequest() {
 	}
 	if next.sample.IsWithdrawal() || r.content != nil && r.content.sample.IsWithdrawal() {
 		r.listed = nil // It must not be renewed, even if the withdrawal is replaced before its receipt arrives.
-		r.status.RenewsAt = Never
+		r.status.RenewsAt, r.ownerEscalatesAt = Never, Never
 	} else if r.isAwaitingReceipt() {
 		return
 	}
@@ -251,7 +255,7 @@ func (r *Registration) Advance(now int64) Output {
 	if !isRenewalDue {
 		out.addDeadline(r.status.RenewsAt)
 	}
-	r.requested = keepWrite(r.requested, !r.status.IsConfirmed || isRenewalDue)
+	r.requested = keepWrite(r.requested, !r.status.IsConfirmed || isRenewalDue || r.needsOwnerReceipt())
 	if r.requested == nil {
 		r.renewal = nil
 		return out
@@ -415,7 +419,7 @@ func (r *Registration) sendWrite(now int64, w *write, active, successor *owner, 
 		r.tracePredecessors(now)
 	}
 	var targets []*owner
-	if startsAt := max(escalatesAt, r.getProvisionalEscalationTime(w)); now < startsAt {
+	if startsAt := max(min(escalatesAt, r.ownerEscalatesAt), r.getProvisionalEscalationTime(w)); now < startsAt {
 		out.addDeadline(startsAt)
 	} else {
 		targets = []*owner{active, successor}
@@ -440,7 +444,11 @@ func (r *Registration) getReceiptThreshold(now int64, w *write) int64 {
 	if w != r.requested {
 		return signed.IssuedAt()
 	}
-	return min(signed.IssuedAt(), max(w.startedAt, r.contentSince, now+CallTimeout-r.getSchedule(signed).GetRenewalAge(1)))
+	threshold := max(w.startedAt, r.contentSince, now+CallTimeout-r.getSchedule(signed).GetRenewalAge(1))
+	if r.needsOwnerReceipt() {
+		threshold = max(threshold, r.status.Confirmation.Record.IssuedAt()+1) // w has outlasted that record's receipt.
+	}
+	return min(signed.IssuedAt(), threshold)
 }
 
 func (r *Registration) getEscalationTime(w *write) int64 {
