@@ -151,3 +151,19 @@ func TestProvisionalReceiptOfReplacedCohortDefersNoEscalation(t *testing.T) {
 		t.Error("the renewal was not escalated to the active owner on schedule")
 	}
 }
+
+// A member answers with its stored record if ReceiptSince admits that, and the write would then get no new receipt.
+func TestContinuedWriteAsksForReceiptOfLaterRecord(t *testing.T) {
+	t.Parallel()
+	h := newHarnessWithRunningPredecessor(t)
+	h.runUntil(h.now + 30_000)
+	confirmedAt := h.Status().Confirmation.Record.IssuedAt()
+	for _, call := range h.calls {
+		if since := call.Request.ReceiptSince; call.record.IssuedAt() > confirmedAt && since != 0 && since <= confirmedAt {
+			t.Fatalf("receiptSince=%d, expected more than %d", since, confirmedAt)
+		}
+	}
+	if h.getLatestRecord().IssuedAt() == confirmedAt {
+		t.Error("the write signed no later record")
+	}
+}
