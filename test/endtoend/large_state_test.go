@@ -102,6 +102,6 @@ func (n *virtualNetwork) signLargeEntry(keyIndex int, topic record.TopicID) snap
 		Tags: slices.Repeat([]string{strings.Repeat("x", record.MaxTagLength)}, record.MaxTagCount), Payload: make([]byte, record.MaxPayloadLength),
 	})
 	requireNoError(n.t, err)
-	request := message.TicketRequest{Topic: topic, UnitCount: uint8(epoch.CountUnits(len(signed.Bytes()), lease)), HasLongLease: true}
+	request := message.TicketRequest{Topic: topic, UnitCount: uint8(epoch.CountUnits(len(signed.Bytes()), lease)), HasLongLease: lease >= epoch.LongLease}
 	return snapshot.Entry{Record: signed, Ticket: codec.Encode(n.IssueTicket(signed.Provider(), request))}
 }
