@@ -54,6 +54,8 @@ So the earlier p99 of 1.6 s probably measured 2,000 first lookups per second at 
 - **Fetches that fail at the server of the pin.** With 350 real peers, 4 of about 5,000 fetches found their version missing. In the slow lookups that we read, the server was silent or slightly late, and a near one took over. Six behaviors of the mix
   pin honestly and attack the fetch, and each liar changes its behavior every 30 s, so a reputation expires. Virtual time hedges 3 to 4% of the fetches, and the machines 8% at a steal time of 6 to 40%.
 - **Stale offers** never turned a complete result into a partial one: three of them lead to members that are drawn from the descriptor.
+- **The extra 2 kB per lookup did not recur** against 0ebe22f. Real processes, one run each on shared cores: 7.1 kB then and 6.6 now at 350 peers, and 9.1 and 9.0 at 700 peers with 8 cohorts.
+  A returning lookup makes 1.6 calls for its snapshot and 1.4 for its records, because it races servers beyond 45 ms. Its reports add 30 bytes. Choosing the servers takes about 1.1 kB once.
 
 ## What remains
 
