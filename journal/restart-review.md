@@ -46,6 +46,7 @@ Neither notices a firewall. That needs a call from a host that the node has neve
 | A reachability that flips at each check-in | 20 flips in 20 minutes took 48 records in place of about 40, and no report. Every lookup was complete. |
 | The tests of earlier releases' files, under version 4 | All pass but two, which imitate a record of format 1 with an explicit address. |
 | 37 scripts that restart, restore, upgrade and withdraw real processes | 35 pass. Two cannot provoke their refusal, nor can they with the previous release. |
+| Flaky tests | None in 55 runs of the content version's tests on two cores, 87 of this review's on one, and 22 of both under the race detector. The reference model passes 56 seeds. |
 
 ## Not fixed
 
