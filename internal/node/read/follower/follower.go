@@ -77,6 +77,7 @@ type Follower struct {
 	goroutines     sync.WaitGroup
 	loading        *semaphore.Weighted     // held while a version is downloaded
 	base           atomic.Pointer[Version] // the result of the latest download, even a failed one
+	stallCount     int                     // consecutive updates that limitStall has ended; guarded by loading
 	requestedLoad  *semaphore.Weighted     // held by LoadProof
 	loadLimiter    *rate.Limiter
 	schedule       pollSchedule

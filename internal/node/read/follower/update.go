@@ -150,6 +150,7 @@ func (f *Follower) loadVersion(ctx context.Context, bundle fetch.Bundle) error {
 	defer f.loading.Release(1)
 	pin, pinnedAt, base := bundle.Pin, f.config.Client.Now(), f.base.Load()
 	version := newVersion(pin, base)
+	version.isReplica = f.config.Placement != nil
 	next := newAnnouncement(pin, slices.Clone(version.bases))
 	outdated, missing := f.planUpdate(version, bundle)
 	var err error
@@ -213,6 +214,8 @@ func (f *Follower) planUpdate(version *Version, bundle fetch.Bundle) (outdated, 
 func (f *Follower) fetchDeltas(ctx context.Context, version *Version, indexes []int, bundle fetch.Bundle, next *announcement) error {
 	ctx, cancel := context.WithTimeout(ctx, f.computeLoadTimeout(version.Pin))
 	defer cancel()
+	ctx, reportProgress, release := f.limitStall(ctx, version, indexes)
+	defer release()
 	f.applyChange(func() {
 		for _, base := range next.bases { // After a split or a merge, the children start from these, and no version has them.
 			f.addShards(base.Shard)
@@ -223,7 +226,7 @@ func (f *Follower) fetchDeltas(ctx context.Context, version *Version, indexes []
 	})
 	totalLength := 0
 	return version.fetchShards(ctx, f.config.Client, indexes, fetch.SourceMembers, f.selectDeltaParents(bundle), func(base, shard snapshot.Shard) {
-		if f.config.Placement == nil {
+		if reportProgress(); f.config.Placement == nil {
 			return
 		}
 		length := next.getPage(base, shard).ComputeLength()

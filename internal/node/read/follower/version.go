@@ -39,7 +39,10 @@ type Version struct {
 	bases []fetch.Base
 	// maxDownloadCount limits the concurrent downloads of whole shards. It is maxConcurrentShards unless the last attempt timed out.
 	maxDownloadCount int
-	loadedAt         time.Time
+	// isReplica exempts the shards with an old but whole base from maxDownloadCount. Their catch-up adds no
+	// records, so it would run minDownloadCount at a time and finish stale. The retry budget paces it.
+	isReplica bool
+	loadedAt  time.Time
 }
 
 // ShardError reports the shard that prevented a version from loading.
@@ -117,7 +120,7 @@ func (v *Version) fetchShards(ctx context.Context, client *fetch.Client, indexes
 	for _, i := range indexes {
 		group.Go(func() (err error) {
 			entry, base := &v.Pin.Shards[i], v.bases[i]
-			if !base.IsUsableFor(entry) {
+			if !base.IsUsableFor(entry) && (!v.isReplica || !base.IsWhole()) {
 				if err := downloads.Acquire(ctx, 1); err != nil {
 					return &ShardError{entry.Prefix, err}
 				}

@@ -190,7 +190,8 @@ func (s *Service) scaleReplicas(topic record.TopicID, view *topicView, spansAllR
 	}
 	readyCount, step := s.demand.recordRequest(topic, observed, time.Now())
 	view.isExhausted = list.hasLists && list.region != allRegions && s.demand.copyDemand(topic).requiredCount >= list.maxCount
-	if step.targetCount > 0 {
+	// While replicas lag, the downloads of further ones would take the bandwidth that their catch-up needs.
+	if replica := s.getFollower(topic); step.targetCount > 0 && (replica == nil || !replica.IsLagging()) {
 		list = s.listCandidates(view.header, topic, spansAllRegions, step.targetCount)
 		candidates := list.getFirst(step.targetCount)
 		if view.header.HasVersion4() {

@@ -39,6 +39,12 @@ func (s *Service) handleFetchRanks(ctx context.Context, _ netip.AddrPort, reques
 	if s.getFollower(request.Topic) == nil && s.demand.hasReplicas(request.Topic) && s.fetcher.Config().Client.GetEgress().Utilization > busyUtilization {
 		return nil, rpc.ErrOverloaded
 	}
+	// Seekers sweep the members of a split topic while its replicas lag, so those replicas' catch-up comes first.
+	if s.getFollower(request.Topic) == nil && s.isReplicationEnabled() && len(request.Shards) > 0 && request.Shards[0].Prefix != epoch.RootPrefix {
+		if err := transport.LowerClass(ctx, transport.ClassLookup); err != nil {
+			return nil, err
+		}
+	}
 	response, err := s.proveRanks(request)
 	if replica := s.getFollower(request.Topic); errors.Is(err, rpc.ErrUnavailable) && request.Proof != nil && replica != nil {
 		ctx, cancel := context.WithTimeout(ctx, loadTimeout)

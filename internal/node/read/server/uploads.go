@@ -53,11 +53,15 @@ func (s *Service) uploadPage(ctx context.Context, query *message.FetchShardDelta
 	if delay > maxPageDelay || query.Start == (merkle.Key{}) && (delay > 0 || isBusyReplica) {
 		return nil, errUploadShareUsed
 	}
-	// Deltas and rounds come first. Only the members of an unsplit topic also have to outrank its seekers.
-	if !isMember || query.Shard.Prefix != epoch.RootPrefix {
-		if err := transport.LowerClass(ctx, transport.ClassRecords); err != nil {
-			return nil, err
-		}
+	// Rounds, deltas and the catch-up of running replicas come first. Only the members of an unsplit topic also have to outrank its seekers.
+	class := transport.ClassRecords
+	if isMember && query.Shard.Prefix == epoch.RootPrefix {
+		class = transport.ClassReplication
+	} else if isMember {
+		class = transport.ClassLookup
+	}
+	if err := transport.LowerClass(ctx, class); err != nil {
+		return nil, err
 	}
 	response := s.computeDelta(ctx, query, shard)
 	s.uploads.ReserveN(time.Now(), response.Page.ComputeLength())
