@@ -3,7 +3,7 @@
 ## Problem
 
 With 40,000 peers and 5,000 lookups/s (d75a932f), a lookup cost 16.5 ms, two thirds of it in the peers. The target was half.
-**The changes below gain an estimated 1 to 2%.** The profile is flat apart from signatures and system calls.
+**The changes below gain an estimated 1%, which whole runs cannot resolve.** The profile is flat apart from signatures and system calls.
 
 | % of the merged CPU profiles | Peers | Seekers |
 |---|---|---|
@@ -56,6 +56,24 @@ A real network of 750 peers with counters collapsed on four shared cores, so the
 | A follower prefetches the paths of a page's renewals before it looks them up | `BenchmarkColdShard`, median of 4: 108 µs without, 81 with | 5.7% of the peers |
 | A route's lists are allocated once and shuffled in place; background tasks reserve their stacks | `BenchmarkRemoteSample`, servers included, one run: 319 kB before, 308 after, and as many allocations | 2% of the seekers |
 | **Removed again:** the referral file is written only when the knowledge of its cohorts changes | `quick.json` for 45 s: 789 writes in 820 saves, against 812 in 812 | 1.3% of the peers |
+
+## Whole runs
+
+Three alternating runs on 32 EPYC cores. `five-regions.json` (30 s of warm-up, 55 s measured, 8 peer processes) ran on 26 cores, and `write-collapse.json` (105 s measured) on the other 6 at the same time.
+The candidate has all of version 4. Every lookup was complete, without a violation.
+
+| | 0ebe22f | 1c777503 |
+|---|---|---|
+| Seconds for which the cores waited for their host, of 5,100 | 2, 41, 5 | 7, 3, 4 |
+| `five-regions`: CPU ms per lookup | 18.3, 19.4, 17.8 | 18.9, 17.3, 19.5 |
+| Cores of the peers | 4.86, 5.14, 4.73 | 4.94, 4.45, 5.13 |
+| Cores of the seekers | 2.27, 2.41, 2.19 | 2.39, 2.23, 2.41 |
+| p99 of the hot topic, ms | 152, 155, 163 | 155, 155, 173 |
+| p99 of small topics | 155, 156, 163 | 155, 180, 168 |
+| p99 of first-time seekers | 343, 391, 403 | 354, 354, 364 |
+| `write-collapse`: unsaved records, beside about 10,300 saved ones | 0, 0, 31 | 414, 21, 0 |
+
+The CPU time is unchanged within the noise. Neither build collapsed, so these runs say nothing about the recovery from a collapse.
 
 ## Not built
 
