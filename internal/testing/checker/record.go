@@ -60,7 +60,7 @@ func checkVersion2Fields(data []byte, sequence int64) error {
 	if _, err := binary.Decode(data, binary.BigEndian, &fields); err != nil {
 		return fmt.Errorf("parse record: remainingLength=%d: %w", len(data), err)
 	}
-	if fields.ChangedAt < 1 || fields.ChangedAt > sequence || !slices.Contains([]uint8{0, 1, 3}, fields.Flags) {
+	if fields.ChangedAt < 1 || fields.ChangedAt > sequence || !slices.Contains([]uint8{0, 1, 3, 4, 5, 7}, fields.Flags) {
 		return fmt.Errorf("parse record: changedAt=%d, sequence=%d, flags=%#x", fields.ChangedAt, sequence, fields.Flags)
 	}
 	return nil
