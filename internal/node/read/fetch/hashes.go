@@ -68,6 +68,17 @@ func (c *Client) compareOffers(proof, other *snapshot.IndexProof, now int64) int
 	return 1
 }
 
+// compareHashPresence prefers a proof with its hashes, whose tree cannot expire while a stall holds it.
+func compareHashPresence(proof, other *snapshot.IndexProof) int {
+	switch hasHashes := proof.Summary.HasHashes(); {
+	case hasHashes == other.Summary.HasHashes():
+		return 0
+	case hasHashes:
+		return 1
+	}
+	return -1
+}
+
 // getTreeRoot returns message.FetchRanksRequest.TreeRoot.
 func (p *Pin) getTreeRoot() merkle.Hash {
 	if p.HasHashes() {

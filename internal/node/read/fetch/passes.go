@@ -147,7 +147,8 @@ func (s *pinSearch) planVerifiedPass(ctx context.Context) *request.Pass {
 	isWave := s.stalePassCount == 0 && s.endWave != nil
 	planned := s.buildPinRequest(false)
 	planned.replies = s.replies
-	if best := s.selectOffer(ctx); best != nil && !best.hasOutdatedEntries() && !isTreeExpired(best.Proof, c.Now()) {
+	// Members must repeat an offer that lacks its hashes, because any replayed manifest beats it once its tree has expired.
+	if best := s.selectOffer(ctx); best != nil && !best.hasOutdatedEntries() && best.HasHashes() {
 		planned.KnownTimestamp = best.Proof.Certificate.Checkpoint.Timestamp
 		if !isWave { // Without padding, a complete snapshot takes one more round trip than a liar's denial.
 			planned.responseLength = 0
