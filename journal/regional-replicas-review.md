@@ -52,7 +52,7 @@ Still open: seekers that obtain a fresh manifest from the members sweep all shar
 |---|---|
 | All hosts of one list feign overload for the records | **Every lookup of that region was refused,** because its base replicas were the only verified ones. A region now moves back after four failures |
 | They are silent, withhold the records, or feign overload for the snapshot | Lookups took 0.2 to 1.3 s |
-| Liars claim the whole list in an authority's survey, after honest replicas missed one | **118 of 128 introduced servers were idle,** because idle candidates abstained and the liars kept their majority. They now vote 0 |
+| Liars claim the whole list in an authority's survey, after honest replicas missed one | **118 of 128 introduced servers were idle,** because idle candidates abstained and the liars kept their majority. They now vote 0. That still failed 2 of 56 runs, until hosts beyond the new prefix were dropped too |
 | One of four regions is cut off | The others kept two regional round trips |
 
 By reading only: a claim from another region needs five of a server's last nine. Spill-over weights match the prefix that it names. Surveys have a rate limit, whoever asks.

@@ -95,7 +95,13 @@ func (s *Server) surveyTopic(ctx context.Context, topic record.TopicID) {
 	for _, region := range set.ListRegions(-1) {
 		candidates := set.GetCandidates(s.config.Resolver.Lists(), region, 0, max(previous.getRegion(region).replicaCount, set.ReserveCount))
 		if candidates = resolver.SampleAddresses(candidates, surveyedCount); s.roundTrips.limiter.WaitN(ctx, len(candidates)) == nil {
-			surveys.Go(func() { regions[region] = s.surveyRegion(ctx, topic, candidates, previous.getRegion(region)) })
+			surveys.Go(func() {
+				survey := s.surveyRegion(ctx, topic, candidates, previous.getRegion(region))
+				// Beyond the prefix, mostly liars claim to run.
+				prefix := set.GetCandidates(s.config.Resolver.Lists(), region, 0, max(survey.replicaCount, set.ReserveCount))
+				survey.running = slices.DeleteFunc(survey.running, func(replica surveyedReplica) bool { return !slices.Contains(prefix, replica.address) })
+				regions[region] = survey
+			})
 		}
 	}
 	surveys.Wait()
