@@ -69,6 +69,13 @@ func (a *attempt) computeWholeDeadline(transferTime time.Duration) time.Time {
 	return deadline.Add(min(max(a.lastDataAt.Add(handlerAllowance).Sub(deadline), 0), a.dueAt.Sub(a.startedAt)))
 }
 
+// arrivesSlowly reports whether the data after the first datagram has taken minSlowTransferTime per minTimedLength bytes, and at least that in all.
+func (a *attempt) arrivesSlowly() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.lastDataAt.Sub(a.firstDataAt) >= minSlowTransferTime*time.Duration(max(a.length-a.firstLength, minTimedLength))/minTimedLength
+}
+
 // isReplaceable reports whether a hedge is as good as a retransmission.
 func (a *attempt) isReplaceable() bool {
 	length, _ := a.getProgress()

@@ -127,7 +127,7 @@ func (f *firstSearch) queryServers(ctx context.Context) {
 	prober.Go(func() { f.probeTiedServers(ctx, first, stopWaiting) })
 	policy := request.Policy{
 		InitialCount: f.probeFirstServers(probeWait, stopWaiting), MaxCallCount: introducedCallCount, ResponseLength: f.estimateResponseLength(),
-		CallTimeout: pinTimeout, OvertakesCalls: true, IsFree: true, PlanPass: f.planPass,
+		CallTimeout: pinTimeout, OvertakesCalls: true, IsLinkUnmeasured: true, IsFree: true, PlanPass: f.planPass,
 	}
 	if f.skipsProbeWait() && first.RoundTrip <= nearRoundTrip {
 		policy.HedgeDelay, policy.HedgeCount = first.RoundTrip+nearRoundTrip/4, 2 // The servers are as near as their authority.
