@@ -24,11 +24,12 @@ const (
 )
 
 // isLoaded reports whether each of indexes has a version, and no topic awaits its first download, or the downloads have stalled.
+// A replica without any version is never loaded, because seekers would prefer it to the members.
 func (s *store) isLoaded(indexes []int) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if time.Since(s.downloadedAt) > maxStartStall {
-		return true
+		return slices.ContainsFunc(indexes, func(index int) bool { return s.getLatest(index) != nil })
 	}
 	for _, topic := range s.missing {
 		if !topic.base.IsWhole() {
