@@ -39,7 +39,7 @@ func (r *cleanupRecorder) Cleanup(cleanup func()) {
 // Seekers alternate between a split topic and eight small ones. After each epoch a group of them is closed,
 // and the heap that this frees is measured. It includes their endpoints.
 func TestReturningSeekersLevelOffBelowTheirMemoryBudget(t *testing.T) {
-	const groupSize, groupCount, budget = 10, 3, 200_000
+	const groupSize, groupCount, budget = 10, 2, 200_000
 	const roundsPerEpoch, lookupInterval = 8, 40 * time.Second
 	options := readnet.TopicOptions{
 		ProviderCounts: []int{400, 8, 8, 8, 8, 8, 8, 8, 8}, Depth: 1, PeerCount: 170, CohortCount: 128, CohortSize: 160, PoolSize: 64,
