@@ -13,6 +13,7 @@ Scripts are in `test/knownissues`. `go test -timeout 30m ./... -v | grep 'known 
 | [A2](bugs/a2-backup-undoes-withdrawal.md): a write whose report never reached the authorities | `TestBackupYieldsToWriteThatWasNeverReported` |
 | [A restored node restarts before it has read its cohort](content-version.md#what-remains), and drops a request | `TestKnownIssueRestartDropsARequestOnAnOutdatedDisk` |
 | Only under protocol version 3: [N120](bugs/n120-undated-request-is-dropped.md#what-remains), [N160](bugs/n160-dated-change-is-dropped.md#what-remains), [N161](bugs/n161-snapshot-overrides-unreported-write.md), and two restores in one outage | `go test ./internal/node/write/provider -protocol-version 3` |
+| [A settled gap](manifest-review.md) lacks a provider whose longer lease only the predecessor has confirmed | `TestKnownIssueShorterLeaseLapsesUnflaggedAfterPredecessorConfirmsChange` |
 | [W3](bugs/l15-restored-authorities.md): no peer corrects restored ledgers | `TestRestoredLedgerThatNoPeerCorrectsKeepsOneHistory` |
 | [N110](bugs/n110-returning-chain-stalls-the-directory.md): the authorities are split between two chains | `TestKnownIssueAuthoritiesThatAreSplitBetweenTwoChainsHalt` |
 | [New bans wait for a pending restart](bugs/l15-restored-authorities.md) | `TestKnownIssueBanWaitsForAPendingRestart` |
@@ -70,8 +71,12 @@ Scripts are in `test/knownissues`. `go test -timeout 30m ./... -v | grep 'known 
 - Seeds 1642, 3301 and 9348 of the simulation's sweep miss the 15 s bound on receipts, with liars only ([congestion](congestion.md)).
 - Restarts by SIGKILL can exceed a cohort's margin, and with a new port they can cost it its seal ([D19](bugs/d19-rolling-restarts.md)).
 - About 2% of first lookups pin a manifest that all liars offer and honest replicas lack, and take 1 to 3 s ([version confirmation](version-confirmation.md)).
-- `TestSwitchToVersion4UnderLoadAddsTheOtherPools` asserts 17 lookups/s in one region. At 24/s in four regions, a cold start refuses lookups in 8 of 10 runs ([replica tree](replica-tree.md)).
-- `authority status` shows no stall in its first 20 s, and no spare votes. On FUSE without birth times, an original directory may count as a copy (from reading).
+- A hidden last manifest [empties partial samples](shard-tree-review.md) if only the root cohort stalls.
+- A ledger that is restored from before version 4 issues its barrier under version 3: `planRestart` ignores the reported header's version. `TestLedgerFromBeforeVersion4RestartsAfterAHeaderWithSections` reaches that state. The effect on seals and tickets of version 4 is untested.
+- The largest admitted state [misses an urgent handover's lead](directory-review.md#measured-and-not-changed), and liars can hold 40% of a list's first slots.
+- Long valid proposals make 256 shards [stale up to 0.03% of the time](manifest-review.md#not-fixed). Forged source addresses can [feign demand for shared servers](shared-stripes-review.md).
+- One of three runs of `write-collapse` left [414 records unsaved](cpu-at-full-size.md), against at most 31 before. The cause is unknown.
+- `authority status` shows no stall in its first 20 s. On FUSE without birth times, an original directory may count as a copy (from reading).
 - `growth-full.json` ([B3](bugs/b3-growth-under-load.md)) and the [saturated disk](bugs/n231-scenarios-starve-each-other.md) of 30,720 first advertisements are too large for CI.
 - After most members restarted together without the authorities, a node whose clock is over 2 s wrong refuses lookups until they return. [That is intended](bugs/n73-unmeasured-members-leave-a-wrong-clock.md).
 - Under protocol version 2, H7, most bugs of the ledger's rules and those of the members' time remain. The `sample --api` of f1cdbf1 [fails against this release](bugs/w29-ignored-input.md), by intent.
