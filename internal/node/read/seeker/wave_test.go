@@ -71,27 +71,30 @@ func TestSearchWithoutTheDescriptorConfirmsNoStall(t *testing.T) {
 	for name, reply := range map[string][]byte{"silence": nil, "denial": rpc.Resolve.EncodeResponse(&message.ResolveResponse{})} {
 		t.Run(name, func(t *testing.T) {
 			runOnNetwork(t, readnet.Options{ProviderCount: 30, Depth: 1}, func(t *testing.T, network *readnet.Network) {
-				client := network.NewSeeker()
-				stale := requireSample(t, client, network.Topic, seeker.SampleOptions{Count: 10}, 10).Pin.Proof
-				time.Sleep(visibilityBound)
-				withholdDescriptor := func(_ int, request, response []byte) []byte {
-					if rpc.Resolve.Matches(request) {
-						return reply
+				// One search in five spends its time on the descriptor, and never reaches the decision.
+				for range 8 {
+					client := network.NewSeeker()
+					stale := requireSample(t, client, network.Topic, seeker.SampleOptions{Count: 10}, 10).Pin.Proof
+					time.Sleep(visibilityBound)
+					withholdDescriptor := func(_ int, request, response []byte) []byte {
+						if rpc.Resolve.Matches(request) {
+							return reply
+						}
+						return response
 					}
-					return response
+					network.InterceptAuthorities(withholdDescriptor)
+					network.Intercept(func(peerIndex int, request, response []byte) []byte {
+						if rpc.Pin.Matches(request) {
+							return replaceProof(response, stale)
+						}
+						return withholdDescriptor(peerIndex, request, response)
+					})
+					_, err := client.Sample(t.Context(), network.Topic, seeker.SampleOptions{Count: 10})
+					_ = requireRefusal(t, err, seeker.ReasonStale)
+					network.InterceptAuthorities(nil)
+					network.Intercept(nil)
+					requireSample(t, client, network.Topic, seeker.SampleOptions{Count: 10}, 10)
 				}
-				network.InterceptAuthorities(withholdDescriptor)
-				network.Intercept(func(peerIndex int, request, response []byte) []byte {
-					if rpc.Pin.Matches(request) {
-						return replaceProof(response, stale)
-					}
-					return withholdDescriptor(peerIndex, request, response)
-				})
-				_, err := client.Sample(t.Context(), network.Topic, seeker.SampleOptions{Count: 10})
-				_ = requireRefusal(t, err, seeker.ReasonStale)
-				network.InterceptAuthorities(nil)
-				network.Intercept(nil)
-				requireSample(t, client, network.Topic, seeker.SampleOptions{Count: 10}, 10)
 			})
 		})
 	}
