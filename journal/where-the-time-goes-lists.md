@@ -8,3 +8,90 @@
 
 Each run was made once, on virtual machines of 4 cores (8 with an authority) with a 1,500-byte MTU. Tunnels take part of those cores, and processors differ between runs.
 
+## The main job
+
+`meshwork-outage` from 80 to 235 s: 100 machines, 40,000 peers and 5,000 lookups/s, all complete. We ended the runs early: the first after 240 s, and the second after its first fault.
+The limit is two regional round trips with jitter, the seeker's downlink and 3 ms of verification, and for a first lookup also two authorities.
+
+| p99, ms | Hot topic | Small topics | First-time seekers | CPU per lookup, ms | Median steal time |
+|---|---|---|---|---|---|
+| Limit | 132 | 126 | 243 | about 4 | |
+| Third release | 367 | 585 | 882 | 22.8 | 14% |
+| Replica tree and neighbor lists, 05f04af | 250 | 354 | 482 | 18.0 | 4% |
+| Lists and shared stripes before their reviews, d75a932f | 270 | 252 | 432 | 16.5 | 6% |
+| **After them, a57aec9d** | **209** | **252** | **340** | 17.0 | 3% |
+| Over the limit | 1.6 | 2.0 | 1.4 | | |
+
+**Regional lists first made the hot topic slower,** although virtual time had shown a gain. Of its slowest 1%, 46% pinned over 95 ms away. Seekers whose first measurement was noisy
+[kept a wrong region](regional-replicas-review.md) for 30 minutes. After that fix and four smaller ones, 4% do. The tables are of a57aec9d.
+
+| Stream | hot | hot-first-time | hot-partial | other | other-partial |
+|---|---|---|---|---|---|
+| Lookups per second | 2670.5 | 30.9 | 299.5 | 1805.3 | 200.3 |
+| Complete, % | 100.000 | 100.000 | 100.000 | 100.000 | 100.000 |
+| p50 / p90 / p99, ms | 115 / 149 / 209 | 217 / 262 / 340 | 115 / 149 / 209 | 106 / 146 / 252 | 105 / 144 / 250 |
+| kB per lookup | 33.4 | 45.5 | 33.4 | 20.7 | 18.0 |
+| p50 / p99 in asia | 142 / 235 | 255 / 361 | 142 / 238 | 137 / 320 | 136 / 317 |
+| p50 / p99 in europe | 94 / 169 | 168 / 250 | 93 / 168 | 87 / 173 | 86 / 168 |
+| p50 / p99 in north-america | 124 / 211 | 189 / 290 | 124 / 213 | 112 / 226 | 110 / 224 |
+| p50 / p99 in oceania | 92 / 176 | 242 / 357 | 92 / 175 | 88 / 155 | 86 / 152 |
+| p50 / p99 in south-america | 115 / 197 | 209 / 299 | 114 / 195 | 106 / 231 | 104 / 222 |
+| p99 on the quarter of machines with the least steal time / the tenth with the most | 205 / 226 | 343 / 364 | 205 / 226 | 250 / 270 | 250 / 279 |
+
+| Mean ms of a typical lookup / of the slowest 1% | hot | hot-first-time | hot-partial | other | other-partial |
+|---|---|---|---|---|---|
+| late start | 0.8 / 1.2 | 1.2 / 2.3 | 0.8 / 1.2 | 0.8 / 1.0 | 0.8 / 1.0 |
+| header | 0.0 / 0.0 | 70.1 / 97.7 | 0.0 / 0.0 | 0.0 / 6.5 | 0.0 / 1.0 |
+| clock | 0.0 / 0.0 | 19.3 / 18.9 | 0.0 / 0.0 | 0.0 / 0.0 | 0.0 / 0.0 |
+| pin wait | 0.5 / 10.1 | 4.7 / 18.7 | 0.5 / 11.0 | 0.2 / 12.2 | 0.2 / 11.1 |
+| pin round trip | 49.2 / 62.4 | 54.6 / 71.5 | 49.1 / 62.2 | 50.1 / 68.2 | 50.4 / 69.4 |
+| pin transfer | 0.2 / 0.4 | 0.4 / 0.5 | 0.2 / 0.4 | 1.1 / 4.0 | 1.0 / 4.2 |
+| probes | 2.8 / 13.6 | 0.1 / 17.0 | 2.9 / 15.6 | 0.0 / 0.4 | 0.0 / 0.6 |
+| fetch wait | 0.1 / 62.2 | 1.5 / 63.8 | 0.1 / 58.3 | 0.1 / 132.8 | 0.1 / 135.4 |
+| fetch round trip | 53.0 / 68.8 | 52.3 / 63.8 | 52.8 / 70.0 | 50.1 / 92.2 | 49.6 / 86.0 |
+| fetch transfer | 4.7 / 12.8 | 9.4 / 13.6 | 4.6 / 12.3 | 0.5 / 5.1 | 0.1 / 0.7 |
+| verification | 2.5 / 4.0 | 2.8 / 3.9 | 2.5 / 3.6 | 2.3 / 3.0 | 2.1 / 2.5 |
+| other | 0.2 / 0.2 | 0.1 / 0.1 | 0.1 / 0.2 | 0.1 / 0.1 | 0.1 / 0.2 |
+| Total | 114.1 / 235.7 | 216.4 / 371.7 | 113.7 / 234.8 | 105.4 / 325.4 | 104.6 / 312.0 |
+| Number of calls | 2.9 / 5.3 | 7.1 / 8.6 | 2.9 / 5.3 | 2.9 / 5.6 | 3.0 / 5.8 |
+
+| % of all lookups / of the slowest 1% | hot | hot-first-time | hot-partial | other | other-partial |
+|---|---|---|---|---|---|
+| Pinned at a server over 95 ms away | 0 / 4 | 1 / 4 | 0 / 3 | 0 / 5 | 0 / 7 |
+| Hedged or repeated the pin | 4 / 23 | 31 / 64 | 4 / 23 | 4 / 25 | 5 / 24 |
+| Fetched from a server over 95 ms away | 0 / 9 | 1 / 5 | 0 / 11 | 1 / 26 | 1 / 25 |
+| Hedged or repeated the fetch | 3 / 75 | 6 / 60 | 3 / 72 | 8 / 95 | 8 / 96 |
+
+| Per machine, of 100 | Median | 90% | Last |
+|---|---|---|---|
+| p99 of hot, ms | 206.7 | 215.1 | 247.2 |
+| p99 of hot-first-time, ms | 323.4 | 386.8 | 768.6 |
+| p99 of hot-partial, ms | 206.7 | 230.6 | 267.7 |
+| p99 of other, ms | 252.2 | 267.7 | 295.7 |
+| p99 of other-partial, ms | 247.2 | 301.6 | 357.2 |
+| Computing in user space, % | 16.1 | 20.1 | 24.2 |
+| In the kernel, % | 11.9 | 16.6 | 20.2 |
+| Idle, % | 67.8 | 76.2 | 83.1 |
+| Steal time, % | 3.1 | 12.5 | 40.6 |
+| Some task waits for a CPU, % | 10.9 | 20.1 | 30.8 |
+| Some task waits for the disk, % | 3.1 | 5.8 | 11.1 |
+| Sent, Mbit/s | 20.1 | 27.3 | 35.0 |
+
+| Role | Cores |
+|---|---|
+| authority | 1.91 |
+| peer | 56.86 |
+| seeker | 26.39 |
+
+CPU time per complete lookup: 17.0 ms.
+
+**Lookups wait, and the machines are two thirds idle.** The last machines had up to 41% steal time.
+
+- **Small topics stand in the way, in their second fetch.** Of their slowest 1%, 95% hedged or repeated it, and lost 133 ms. That happens to 8% of all their lookups, against 3% of the hot topic's and 3 to 4% in virtual time.
+  The cause is unknown. The pin is no longer a problem: 5% of the slowest pinned far away, against 69% with neighbor lists.
+- **CPU time has hardly changed.** The peers use 57 cores, as before, and the seekers 26 instead of 32. [Signatures and system calls](cpu-at-full-size.md) dominate a flat profile.
+
+In the second run, one region was then cut off for 60 s. About 80% of the lookups stayed complete, which is all but that region's, except for 20 s in which the hot topic fell to 55%.
+All were complete 5 s after the heal. Most cohorts evidently kept their quorums this time, so that is no comparison with the earlier run's 15 s.
+Of 82,036 writes, 5,847 were not saved; we did not check that all were that region's. Neither run had a violation.
+
