@@ -8,6 +8,25 @@
 
 Each run was made once, on virtual machines of 4 cores (8 with an authority) with a 1,500-byte MTU. Tunnels take part of those cores, and processors differ between runs.
 
+## One quiet machine
+
+`cohortnet-bench run scenarios/five-regions.json --peer-processes 8` on 32 EPYC cores without AVX-512, the builds alternating. Every lookup was complete, every write was saved, and there was no violation.
+The cores waited for their host for at most 0.7% of a run.
+
+| Three runs | cdaa3aa | e92dfd79 |
+|---|---|---|
+| p99 of the hot topic, ms | 211, 195, 209 | 178, 160, 155 |
+| p99 of small topics | 368, 372, 376 | 152, 163, 140 |
+| p99 of first-time seekers | 630, 630, 656 | 354, 361, 343 |
+| p50 of the hot topic | 101, 101, 102 | **104, 103, 105** |
+| p50 of small topics; first-time seekers | 110; 279 to 287 | 95 to 97; 203 to 207 |
+| kB per lookup: hot; small topics | 31.3 to 31.9; 17.4 to 17.7 | 30.0 to 32.1; 14.4 to 14.5 |
+| p99 of a write, ms | 4,844, 4,563, 4,748 | 5,512, 4,256, 4,609 |
+| CPU ms per lookup | 21.3, 19.3, 21.1 | 19.2, 18.8, 17.9 |
+| Memory of all peers, MiB | 5,523, 5,394, 5,547 | **6,355, 6,516, 6,161** |
+
+The figures in bold are worse in every run. We did not isolate their causes.
+
 ## The main job
 
 `meshwork-outage` from 80 to 235 s: 100 machines, 40,000 peers and 5,000 lookups/s, all complete. We ended the runs early: the first after 240 s, and the second after its first fault.
