@@ -71,6 +71,7 @@ Scripts are in `test/knownissues`. `go test -timeout 30m ./... -v | grep 'known 
 - Seeds 1642, 3301 and 9348 of the simulation's sweep miss the 15 s bound on receipts, with liars only ([congestion](congestion.md)).
 - Restarts by SIGKILL can exceed a cohort's margin, and with a new port they can cost it its seal ([D19](bugs/d19-rolling-restarts.md)).
 - About 2% of first lookups pin a manifest that all liars offer and honest replicas lack, and take 1 to 3 s ([version confirmation](version-confirmation.md)).
+- A large topic [collapses after a jump in load](where-the-time-goes-lists.md#four-times-the-topic), and small topics are slow in that scenario.
 - A hidden last manifest [empties partial samples](shard-tree-review.md) if only the root cohort stalls.
 - A ledger that is restored from before version 4 issues its barrier under version 3: `planRestart` ignores the reported header's version. `TestLedgerFromBeforeVersion4RestartsAfterAHeaderWithSections` reaches that state. The effect on seals and tickets of version 4 is untested.
 - The largest admitted state [misses an urgent handover's lead](directory-review.md#measured-and-not-changed), and liars can hold 40% of a list's first slots.

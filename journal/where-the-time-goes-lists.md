@@ -114,3 +114,34 @@ In the second run, one region was then cut off for 60 s. About 80% of the lookup
 All were complete 5 s after the heal. Most cohorts evidently kept their quorums this time, so that is no comparison with the earlier run's 15 s.
 Of 82,036 writes, 5,847 were not saved; we did not check that all were that region's. Neither run had a violation.
 
+## Four times the topic
+
+`meshwork-4x`, unchanged, on 200 machines with 140,000 peers. The hot topic grows until 340 s, and its load rises from 3,000 to 13,000 lookups/s between 480 and 490 s. Neither run had a violation.
+
+| | Third release, 180 machines | 7a37df1f | e92dfd79 |
+|---|---|---|---|
+| Hot lookups complete while the topic splits | 57 to 63% for 60 s | 100.0% in every 10 s | 99.998% until 480 s |
+| Hot p50 / p99 at 120,000 providers, ms | 138 / 390 to 500 | 124 / 343 | 129 / 436 |
+| kB per hot lookup there | 54 | 36 | 37 |
+| p99 of small topics there | | 391 | 411 |
+| Hot lookups complete per 10 s from 490 s, % | 52 to 68 | **75, 35, 0, 1, 0, 4, 3** | **74, 50, 16, 1, 0, 1, 1** |
+| Small topics complete after the jump, % | 89 at worst | 99.0 | 99.4 |
+| Writes: unsaved; p99 | 0.05%; 7.7 s | 0.55%; 12.6 s | 0.26%; 8.6 s |
+| Median steal time from 350 to 480 s | | 1% | 8% |
+
+**Splits no longer refuse lookups.** With long leases counting half they also come later, about one per header: 7a37df1f made 15 further ones between 266 and 577 s. A burst of splits was therefore not tested.
+
+**The jump in load now collapses the topic, which is worse than the third release.** It had not recovered when the run ended, 70 s later.
+
+- Of the refusals, 84 to 85% are `stale`, for all shards at once. About one lookup in 14 ends `overloaded` or `unavailable`, close to the one in 16 that asks the members.
+  We infer that the manifest stayed fresh, and that nearly all replicas fell over 8 s behind. No run recorded the replicas' ages.
+- The slowest lookups made over 60 calls, which suggests sweeps of all shards. Cohorts that rotated meanwhile were flagged.
+- The peers' heap grew by over 200 GB, which is about 2,000 new replicas of the whole topic.
+- At 120,000 records, a slot's deltas exceed a bundle by our estimate, so each level of the tree fetches up to 60 shards singly.
+- The machines were about 79% busy, and some task waited for a CPU over half of the time. We cannot tell how much that contributed.
+
+**A wrong guess:** at 1/64 of the size the collapse did not occur, but [lagging replicas caught up slowly](regional-replicas-review.md). Fixing that, and lowering the priority of sweeps and downloads, only delayed the collapse by 10 s.
+Untried: stripes, whose deltas fit a bundle and whose downloads are smaller; a budget for sweeps; and a limit on concurrent starts that follows the replicas' lag.
+
+**Small topics are slow in this scenario,** whose seekers return every 20 s: a p99 of 710 ms until 480 s in e92dfd79, and 1.2 s in the first 10 s. In the first 100 s of 7a37df1f, the slowest 1% waited 245 ms for pins, and 69% of them then pinned far away.
+Too few shared servers at the start would explain that, but we did not count them.
