@@ -52,12 +52,13 @@ type Status struct {
 	Registrations []provider.RegistrationStatus `json:"registrations"`
 	Warnings      []string                      `json:"warnings"`
 
-	Lookups           seeker.Stats         `json:"lookups"`
-	Reads             server.Stats         `json:"reads"`
-	Writes            provider.Stats       `json:"writes"`
-	Cohorts           member.Stats         `json:"cohorts"`
-	Traffic           transport.Statistics `json:"traffic"`
-	MalformedRequests uint64               `json:"malformed_requests"`
+	Lookups           seeker.Stats          `json:"lookups"`
+	Reads             server.Stats          `json:"reads"`
+	Replicas          []server.ReplicaState `json:"replicas,omitempty"`
+	Writes            provider.Stats        `json:"writes"`
+	Cohorts           member.Stats          `json:"cohorts"`
+	Traffic           transport.Statistics  `json:"traffic"`
+	MalformedRequests uint64                `json:"malformed_requests"`
 }
 
 // Status returns the peer's current state. It uses no network, so it shows an outage of the
@@ -87,7 +88,7 @@ func (p *Peer) buildStatus(probeErr error) Status {
 	}
 	if p.config.Mode == ModeServe {
 		status.Reads, status.Cohorts, status.MalformedRequests = p.replica.Stats(), p.member.Stats(), p.mux.MalformedCount()
-		status.SeatCount = status.Cohorts.SeatCount
+		status.SeatCount, status.Replicas = status.Cohorts.SeatCount, p.ListReplicaStates()
 	}
 
 	now := p.Now()
@@ -131,3 +132,11 @@ func (p *Peer) findProblem(activeHeader *epoch.HeaderView, probeErr error) strin
 
 // Traffic returns Status().Traffic at a fraction of the cost.
 func (p *Peer) Traffic() transport.Statistics { return p.endpoint.Statistics() }
+
+// ListReplicaStates returns Status.Replicas.
+func (p *Peer) ListReplicaStates() []server.ReplicaState {
+	if p.config.Mode != ModeServe {
+		return nil
+	}
+	return p.replica.ListReplicaStates()
+}

@@ -3,11 +3,13 @@ package httpapi
 import (
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/node"
 )
 
@@ -65,6 +67,24 @@ func (w metricWriter) writeHealth(status *node.Status) {
 	w.writeValue("seat_records", "Live records in the node's seats.", float64(status.Cohorts.RecordCount))
 	w.writeValue("seat_certificate_age_seconds", "Longest time for which one of the node's seats has had no new certificate.", status.Cohorts.CertificateAge.Seconds())
 	w.writeValue("replicated_topics", "Topics that the node serves as a replica.", float64(status.Reads.FollowedTopics))
+	w.writeReplicas(status)
+}
+
+func (w metricWriter) writeReplicas(status *node.Status) {
+	var maxAge time.Duration
+	countsByState := map[string]uint64{"starting": 0, "stale": 0, "fresh": 0}
+	for _, replica := range status.Replicas {
+		switch maxAge = max(maxAge, replica.Age); {
+		case replica.IsStarting:
+			countsByState["starting"]++
+		case replica.Age.Milliseconds() > epoch.MaxSnapshotAge:
+			countsByState["stale"]++
+		default:
+			countsByState["fresh"]++
+		}
+	}
+	w.writeFamily("replicas", "Replicas that the node runs.", "state", countsByState)
+	w.writeValue("replica_age_seconds", "Age of the oldest latest snapshot of the node's replicas.", maxAge.Seconds())
 }
 
 func (w metricWriter) writeCounters(status *node.Status) {

@@ -14,7 +14,7 @@ import (
 	"example.com/cohortnet/internal/testing/plot"
 )
 
-// WriteFiles writes report.json, timing.md, lookups.svg and resources.svg into directory.
+// WriteFiles writes report.json, timing.md, lookups.svg, replicas.svg and resources.svg into directory.
 func (r *Report) WriteFiles(directory string) error {
 	encoded, err := json.MarshalIndent(r, "", "  ")
 	if err != nil {
@@ -28,6 +28,7 @@ func (r *Report) WriteFiles(directory string) error {
 		"timing.md":     r.formatTiming(),
 		"lookups.svg":   r.plotLookups(),
 		"resources.svg": r.plotResources(),
+		"replicas.svg":  r.plotReplicas(),
 	} {
 		if err := os.WriteFile(filepath.Join(directory, name), content, 0o600); err != nil {
 			return fmt.Errorf("write report: %w", err)
@@ -64,6 +65,9 @@ func (r *Report) WriteSummary(output io.Writer) error {
 		r.CPUMillisPerLookup, r.MaxPeerEgressMbitPerSecond, r.MaxLiarEgressMbitPerSecond)
 	for _, role := range slices.Sorted(maps.Keys(r.Roles)) {
 		addRowf("  processes", "%q: %.2f cores, %.0f MiB", role, r.Roles[role].CPUCores, r.Roles[role].MemoryMiB)
+	}
+	if text := r.describeOldestReplicas(); text != "" {
+		addRowf("replicas", "%s", text)
 	}
 	addRowf("providers", "%.2f%% attackers (population %.2f%%), %.2f%% offline",
 		100*r.AttackerShare.Sample, 100*r.AttackerShare.Population, 100*r.OfflineFraction)

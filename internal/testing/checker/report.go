@@ -91,6 +91,7 @@ type WindowFigures struct {
 	Roles                      map[string]UsageFigures  `json:"roles"`
 	MaxPeerEgressMbitPerSecond float64                  `json:"max_peer_egress_mbit_s"`
 	Streams                    map[string]LookupFigures `json:"streams"`
+	Replicas                   ReplicaFigures           `json:"replicas,omitzero"`
 }
 
 // BuildReport runs the checks that need the whole run, and computes its figures
@@ -154,6 +155,7 @@ func (t *Truth) computeWindowFigures(window *WindowTally, start, end history.Tim
 		MaxPeerEgressMbitPerSecond: window.MaxPeerSentBytes / bytesPerMegabit / duration.Seconds(),
 		Streams:                    map[string]LookupFigures{},
 		Roles:                      map[string]UsageFigures{},
+		Replicas:                   window.Replicas.computeFigures(),
 	}
 	var allRoles Usage
 	for role, usage := range window.Roles {

@@ -147,6 +147,7 @@ func (t *Truth) tallyResources(tally *Tally, samplesByProcess map[string][]*hist
 				usage.DiskByteSeconds = float64(samples[next].DiskBytes) * end.Sub(start).Seconds()
 			}
 			window.addUsage(role, usage)
+			window.Replicas.addSamples(samples, start, end)
 		}
 		for _, timing := range tally.Timings {
 			timing.CPUSeconds[role] += cpu.computeIncrease(t.getRangeBounds(timing.TimeRange))

@@ -46,7 +46,8 @@ type WindowTally struct {
 	Roles       map[string]Usage `json:"roles"`
 	SeekerBytes float64          `json:"seeker_bytes"`
 	// MaxPeerSentBytes is the egress of the busiest peer.
-	MaxPeerSentBytes float64 `json:"max_peer_sent"`
+	MaxPeerSentBytes float64      `json:"max_peer_sent"`
+	Replicas         ReplicaTally `json:"replicas,omitzero"`
 }
 
 func newTally() *Tally {
@@ -105,6 +106,7 @@ func (w *WindowTally) merge(other *WindowTally) {
 		w.addUsage(role, usage)
 	}
 	w.SeekerBytes += other.SeekerBytes
+	w.Replicas.merge(&other.Replicas)
 	w.MaxPeerSentBytes = max(w.MaxPeerSentBytes, other.MaxPeerSentBytes)
 }
 

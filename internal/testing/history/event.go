@@ -228,6 +228,17 @@ type Resource struct {
 	// process's seekers. It is the alternative to Lookup.ByteCount.
 	SeekerBytes int64         `json:"seeker_bytes,omitempty"`
 	Peers       []PeerTraffic `json:"peers,omitempty"`
+	// Replicas describes the replicas that the process's honest peers run.
+	Replicas []Replica `json:"replicas,omitempty"`
+}
+
+// Replica is the state of one replica of a topic or stripe.
+type Replica struct {
+	// AgeMillis is the age of its latest snapshot, unless IsStarting.
+	AgeMillis  int64 `json:"age,omitempty"`
+	IsStarting bool  `json:"starting,omitempty"`
+	// IsOrphan is set if it follows the members, because no parent answered.
+	IsOrphan bool `json:"orphan,omitempty"`
 }
 
 // PeerTraffic holds one peer's cumulative byte counters. A decrease between

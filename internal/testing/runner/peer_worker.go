@@ -63,6 +63,11 @@ func (w *peerWorker) describePeers(sample *history.Resource) {
 				Peer: hosted.plan.Index, Faulty: hosted.plan.Faulty,
 				SentBytes: int64(traffic.SentBytes), ReceivedBytes: int64(traffic.ReceivedBytes),
 			})
+			for _, state := range instance.peer.ListReplicaStates() {
+				if !hosted.plan.Faulty {
+					sample.Replicas = append(sample.Replicas, history.Replica{AgeMillis: state.Age.Milliseconds(), IsStarting: state.IsStarting, IsOrphan: state.IsOrphan})
+				}
+			}
 		}
 	}
 }
