@@ -47,6 +47,7 @@ func (t *downloadTable) setMissing(pin *fetch.Pin, missing []int) {
 	defer t.mutex.Unlock()
 	if t.pin, t.missing = pin, missing; len(missing) == 0 {
 		clear(t.shards)
+		t.progressAt = time.Now() // The downloads of a wider stripe start paced.
 	}
 }
 

@@ -134,7 +134,8 @@ func (f *Follower) Close() {
 // Done is closed by Close.
 func (f *Follower) Done() <-chan struct{} { return f.ctx.Done() }
 
-// SetPlacement replaces Config.Placement by one with the same Stripe.
+// SetPlacement replaces Config.Placement by one whose Stripe overlaps the current one. While the follower downloads
+// the added shards of a wider stripe, it continues to add versions of the former one.
 func (f *Follower) SetPlacement(placement *Placement) { f.placement.Store(placement) }
 
 // GetIndex returns Placement.Index of a replica.
@@ -222,10 +223,10 @@ func (f *Follower) LoadProof(ctx context.Context, proof *snapshot.IndexProof) er
 	})
 }
 
-// countMissingShards returns the number of proof's shards that the follower lacks, or whose root proof omits.
+// countMissingShards returns the number of proof's shards that the follower lacks, or whose root proof omits, within its stripe.
 func (f *Follower) countMissingShards(proof *snapshot.IndexProof) (count int) {
 	for _, entry := range proof.ListEntries() {
-		if _, isHeld := f.GetShard(entry.Root); !isHeld && entry.Root != (merkle.Hash{}) {
+		if _, isHeld := f.GetShard(entry.Root); !isHeld && entry.Root != (merkle.Hash{}) && f.placement.Load().getStripe().OverlapsShard(entry.Prefix) {
 			count++
 		}
 	}

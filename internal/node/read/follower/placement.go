@@ -34,7 +34,7 @@ type Placement struct {
 	// Candidates continues Replicas with the peers that are activated next.
 	Candidates []netip.AddrPort
 	// Stripe is the position prefix whose shards all of these peers hold. The zero value is the whole topic.
-	Stripe epoch.Prefix
+	Stripe epoch.StripePrefix
 	// CohortSize is the number of seats of the topic's root cohort.
 	CohortSize int
 	// RegionCount regions, or one if it is 0, have such a tree. Backbones holds the first BackboneCount candidates of each
@@ -43,11 +43,13 @@ type Placement struct {
 	Backbones   [][]netip.AddrPort
 }
 
+// getStripe returns the whole topic for a nil p.
+func (p *Placement) getStripe() epoch.StripePrefix { return cmp.Or(p, &Placement{}).Stripe }
+
 // findShards returns the range of pin.Shards that overlaps the stripe. p can be nil.
 func (p *Placement) findShards(pin *fetch.Pin) (first, count int) {
-	stripe := cmp.Or(cmp.Or(p, &Placement{}).Stripe, epoch.RootPrefix)
 	for index, entry := range slices.Backward(pin.Shards) {
-		if entry.Prefix.Overlaps(stripe) {
+		if p.getStripe().OverlapsShard(entry.Prefix) {
 			first, count = index, count+1
 		}
 	}

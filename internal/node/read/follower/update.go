@@ -172,7 +172,7 @@ func (f *Follower) loadVersion(ctx context.Context, bundle fetch.Bundle) error {
 		return err
 	}
 	f.schedule.recordCertificate(pin.Proof.Certificate.Checkpoint.Timestamp, pinnedAt)
-	if len(missing) == 0 {
+	if len(missing) == 0 || f.GetState().Latest != nil && version.stripe != f.placement.Load().getStripe() {
 		f.applyChange(func() {
 			f.addVersion(version)
 			f.announceSnapshot(next)
@@ -185,7 +185,12 @@ func (f *Follower) loadVersion(ctx context.Context, bundle fetch.Bundle) error {
 // stripe's shards that need a delta, and of those that need a download.
 func (f *Follower) planUpdate(version *Version, bundle fetch.Bundle) (outdated, missing []int) {
 	f.downloads.completeBases(version.Pin, version.bases)
+	version.stripe = f.placement.Load().getStripe()
 	for i, base := range version.bases {
+		if !version.stripe.OverlapsShard(version.Pin.Shards[i].Prefix) {
+			version.bases[i] = fetch.Base{}
+			continue
+		}
 		root := version.Pin.Shards[i].Root
 		shard, isHeld := f.GetShard(root)
 		if !isHeld && i < len(bundle.Pages) && bundle.Pages[i] != nil && !bundle.Pages[i].IsOversized() {
@@ -195,16 +200,18 @@ func (f *Follower) planUpdate(version *Version, bundle fetch.Bundle) (outdated, 
 			version.bases[i].Shard = shard
 		}
 	}
-	isNewReplica := f.config.Placement != nil && f.GetState().Latest == nil
-	first, shardCount := f.config.Placement.findShards(version.Pin)
+	latest := f.GetState().Latest
 	for _, i := range version.listOutdated() {
-		switch {
-		case i < first || i >= first+shardCount:
-		case isNewReplica && version.bases[i].Len() == 0:
+		switch prefix := version.Pin.Shards[i].Prefix; {
+		case !version.stripe.OverlapsShard(prefix):
+		case f.config.Placement != nil && version.bases[i].Len() == 0 && (latest == nil || !latest.stripe.OverlapsShard(prefix)):
 			missing = append(missing, i)
 		default:
 			outdated = append(outdated, i)
 		}
+	}
+	if len(missing) > 0 && latest != nil { // The stripe has widened.
+		version.stripe = latest.stripe
 	}
 	return outdated, missing
 }

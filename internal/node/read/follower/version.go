@@ -42,7 +42,9 @@ type Version struct {
 	// isReplica exempts the shards with an old but whole base from maxDownloadCount. Their catch-up adds no
 	// records, so it would run minDownloadCount at a time and finish stale. The retry budget paces it.
 	isReplica bool
-	loadedAt  time.Time
+	// stripe is the part of the topic that a replica's version covers.
+	stripe   epoch.StripePrefix
+	loadedAt time.Time
 }
 
 // ShardError reports the shard that prevented a version from loading.

@@ -146,7 +146,7 @@ func TestSwitchToVersion4UnderLoadMovesToTheLists(t *testing.T) {
 func TestFollowerOfOneStripeLoadsOnlyItsShards(t *testing.T) {
 	const providerCount = 200
 	runWithReplicas(t, readnet.Options{ProviderCount: providerCount, Depth: 2, OmitsPool: true}, func(t *testing.T, network *readnet.Network) {
-		stripe := epoch.RootPrefix.Children()[2]
+		stripe := epoch.StripePrefix{Depth: 2, Index: 2}
 		placement := &follower.Placement{Replicas: []netip.AddrPort{linknet.GetAddress(0)}, Stripe: stripe, CohortSize: readnet.CohortSize}
 		replica := follower.Start(follower.Config{Client: network.NewSeeker().Fetcher(), Topic: network.Topic, Placement: placement})
 		defer replica.Close()
@@ -154,8 +154,8 @@ func TestFollowerOfOneStripeLoadsOnlyItsShards(t *testing.T) {
 		renewForOneRound(network, providerCount)
 		time.Sleep(3 * time.Second)
 		for _, entry := range requirePin(t, network.NewSeeker().Fetcher(), network.Topic).Shards {
-			if _, isHeld := replica.GetShard(entry.Root); isHeld != stripe.Overlaps(entry.Prefix) {
-				t.Errorf("prefix=%q, stripe=%q: isHeld=%t", entry.Prefix, stripe, isHeld)
+			if _, isHeld := replica.GetShard(entry.Root); isHeld != stripe.OverlapsShard(entry.Prefix) {
+				t.Errorf("prefix=%q, stripe=%v: isHeld=%t", entry.Prefix, stripe, isHeld)
 			}
 		}
 	})
