@@ -22,7 +22,7 @@ func CheckConfig(config Config) error {
 	if err := CheckListenAddress(config.ListenAddress); err != nil {
 		return fmt.Errorf("%w: listenAddress=%q: %w", ErrInvalidConfig, config.ListenAddress, err)
 	}
-	if _, err := relay.NewHTTPNetwork(config.RelayURLs, nil); err != nil {
+	if _, err := relay.NewHTTPNetwork(config.RelayURLs, nil, nil); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidConfig, err)
 	}
 	if config.Mode == ModeSeek {

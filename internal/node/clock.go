@@ -11,27 +11,26 @@ import (
 	"example.com/cohortnet/internal/node/discovery/clock"
 )
 
-func (p *Peer) newClock() *clock.Clock {
-	config := &p.config
-	cohorts := &timeCohorts{peer: p}
+func (r *Reader) newClock(config *Config) *clock.Clock {
+	cohorts := &timeCohorts{reader: r}
 	var memberKey *record.PublicKey
 	if config.Mode == ModeServe {
 		memberKey = new(record.GetPublicKey(config.Keys.Identity))
 	}
 	return clock.New(clock.Config{
-		Network: config.Genesis.NetworkID(), Client: p.client, Now: config.Now, ReadRawClock: config.readRawClock,
-		GetAuthorities: p.listAuthorities, ResolveCohort: cohorts.resolveCohort, DrawCohort: cohorts.drawCohort, Logger: config.Logger,
-		GetProtocolVersion: p.getOldestRecentVersion, MemberKey: memberKey, IsLookupOnly: config.Mode == ModeSeek,
+		Network: config.Genesis.NetworkID(), Client: r.client, Now: config.Now, ReadRawClock: config.readRawClock,
+		GetAuthorities: r.listAuthorities, ResolveCohort: cohorts.resolveCohort, DrawCohort: cohorts.drawCohort, Logger: config.Logger,
+		GetProtocolVersion: r.getOldestRecentVersion, MemberKey: memberKey, IsLookupOnly: config.Mode == ModeSeek,
 	})
 }
 
 // getOldestRecentVersion returns the protocol version that the members of all recent headers run.
-func (p *Peer) getOldestRecentVersion() int {
-	latest := p.resolver.GetLatestView()
+func (r *Reader) getOldestRecentVersion() int {
+	latest := r.resolver.GetLatestView()
 	if latest == nil {
-		return p.config.Genesis.ProtocolVersion
+		return r.genesis.ProtocolVersion
 	}
-	if previous := p.resolver.GetView(latest.Generation - 1); previous != nil {
+	if previous := r.resolver.GetView(latest.Generation - 1); previous != nil {
 		return min(latest.ProtocolVersion, previous.ProtocolVersion)
 	}
 	return latest.ProtocolVersion
@@ -39,41 +38,41 @@ func (p *Peer) getOldestRecentVersion() int {
 
 // listRecentHeaders returns the latest header and its predecessor, the active one first. The clock can be
 // wrong, and no peer retains the descriptors of an old header.
-func (p *Peer) listRecentHeaders(ctx context.Context) ([]*epoch.HeaderView, error) {
-	if p.resolver.GetLatestView() == nil {
-		if err := p.resolver.Refresh(ctx); err != nil {
+func (r *Reader) listRecentHeaders(ctx context.Context) ([]*epoch.HeaderView, error) {
+	if r.resolver.GetLatestView() == nil {
+		if err := r.resolver.Refresh(ctx); err != nil {
 			return nil, err
 		}
 	}
-	headers := []*epoch.HeaderView{p.resolver.GetLatestView()}
-	if previous := p.resolver.GetView(headers[0].Generation - 1); previous != nil {
+	headers := []*epoch.HeaderView{r.resolver.GetLatestView()}
+	if previous := r.resolver.GetView(headers[0].Generation - 1); previous != nil {
 		headers = append(headers, previous)
 	}
-	if p.Now().UnixMilli() < headers[0].ActivatesAt { // The download of an announced cohort would be deferred.
+	if r.Now().UnixMilli() < headers[0].ActivatesAt { // The download of an announced cohort would be deferred.
 		slices.Reverse(headers)
 	}
 	return headers, nil
 }
 
 // resolveAnyCohort returns a cohort of a recent header, a cached one if possible.
-func (p *Peer) resolveAnyCohort(ctx context.Context) (*epoch.Cohort, error) {
-	headers, err := p.listRecentHeaders(ctx)
+func (r *Reader) resolveAnyCohort(ctx context.Context) (*epoch.Cohort, error) {
+	headers, err := r.listRecentHeaders(ctx)
 	if err != nil {
 		return nil, err
 	}
 	for _, header := range headers {
 		for _, index := range rand.Perm(header.CountCohorts()) {
-			if cohort := p.resolver.FindCachedCohort(header.GetCohortID(index)); cohort != nil {
+			if cohort := r.resolver.FindCachedCohort(header.GetCohortID(index)); cohort != nil {
 				return cohort, nil
 			}
 		}
 	}
-	return p.resolver.GetCohortByID(ctx, headers[0].GetCohortID(rand.N(headers[0].CountCohorts())))
+	return r.resolver.GetCohortByID(ctx, headers[0].GetCohortID(rand.N(headers[0].CountCohorts())))
 }
 
 // timeCohorts selects the cohorts that the clock asks for the time. Its calls must not overlap.
 type timeCohorts struct {
-	peer *Peer
+	reader *Reader
 	// resolved is the latest result of resolveCohort, or nil if drawCohort has chosen a cohort since.
 	resolved *epoch.Cohort
 	// hasResolveFailed is set if resolveCohort has returned an error, and drawCohort has not chosen a cohort since.
@@ -81,7 +80,7 @@ type timeCohorts struct {
 }
 
 func (c *timeCohorts) resolveCohort(ctx context.Context) (_ *epoch.Cohort, err error) {
-	c.resolved, err = c.peer.resolveAnyCohort(ctx)
+	c.resolved, err = c.reader.resolveAnyCohort(ctx)
 	c.hasResolveFailed = err != nil
 	return c.resolved, err
 }
@@ -89,17 +88,17 @@ func (c *timeCohorts) resolveCohort(ctx context.Context) (_ *epoch.Cohort, err e
 // fetchPreviousCohort returns a random cohort of the header before latest. If only the authorities have
 // the descriptors of latest, those cohorts keep running during their outage.
 func (c *timeCohorts) fetchPreviousCohort(ctx context.Context, latest *epoch.HeaderView) (*epoch.Cohort, error) {
-	previous, err := c.peer.resolver.GetHeader(ctx, latest.Generation-1)
+	previous, err := c.reader.resolver.GetHeader(ctx, latest.Generation-1)
 	if err != nil {
 		return nil, err
 	}
-	return c.peer.resolver.GetCohort(ctx, previous, rand.N(len(previous.Cohorts)))
+	return c.reader.resolver.GetCohort(ctx, previous, rand.N(len(previous.Cohorts)))
 }
 
 // drawCohort follows a failure. It alternates between resolveCohort, because no download may be possible,
 // and any other cohort of a recent header.
 func (c *timeCohorts) drawCohort(ctx context.Context) (*epoch.Cohort, error) {
-	if latest := c.peer.resolver.GetLatestView(); c.hasResolveFailed && latest != nil && latest.Generation > 1 {
+	if latest := c.reader.resolver.GetLatestView(); c.hasResolveFailed && latest != nil && latest.Generation > 1 {
 		c.hasResolveFailed = false
 		return c.fetchPreviousCohort(ctx, latest)
 	}
@@ -108,7 +107,7 @@ func (c *timeCohorts) drawCohort(ctx context.Context) (*epoch.Cohort, error) {
 		return c.resolveCohort(ctx)
 	}
 	c.resolved = nil
-	headers, err := c.peer.listRecentHeaders(ctx)
+	headers, err := c.reader.listRecentHeaders(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -116,7 +115,7 @@ func (c *timeCohorts) drawCohort(ctx context.Context) (*epoch.Cohort, error) {
 		header := headers[headerIndex]
 		for _, index := range rand.Perm(header.CountCohorts()) {
 			if info, isKnown := header.FindCohortInfo(header.GetCohortID(index)); !isKnown || info.Descriptor != failed.Digest {
-				return c.peer.resolver.GetCohortByID(ctx, header.GetCohortID(index))
+				return c.reader.resolver.GetCohortByID(ctx, header.GetCohortID(index))
 			}
 		}
 	}
@@ -125,7 +124,7 @@ func (c *timeCohorts) drawCohort(ctx context.Context) (*epoch.Cohort, error) {
 
 // CheckClock synchronizes the clock if necessary and returns network time minus local time,
 // or 0 if they differ by less than half a second.
-func (p *Peer) CheckClock(ctx context.Context) (time.Duration, error) {
-	err := p.clock.Synchronize(ctx)
-	return p.clock.Offset(), err
+func (r *Reader) CheckClock(ctx context.Context) (time.Duration, error) {
+	err := r.clock.Synchronize(ctx)
+	return r.clock.Offset(), err
 }

@@ -14,16 +14,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/network/hostname"
 	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/network/transport"
 	"example.com/cohortnet/internal/node/discovery/address"
-	"example.com/cohortnet/internal/node/discovery/clock"
 	"example.com/cohortnet/internal/node/discovery/enrollment"
-	"example.com/cohortnet/internal/node/discovery/resolver"
 	"example.com/cohortnet/internal/node/health"
 	"example.com/cohortnet/internal/node/read/seeker"
 	"example.com/cohortnet/internal/node/read/server"
@@ -37,6 +34,7 @@ var ErrSeekOnly = errors.New(`a node with mode="seek" cannot advertise or withdr
 
 // Peer is safe for concurrent use.
 type Peer struct {
+	Reader
 	config  Config
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -50,12 +48,8 @@ type Peer struct {
 
 	mux            *rpc.Mux // nil outside ModeServe
 	endpoint       *transport.Endpoint
-	client         *rpc.Client
 	hostnames      *hostname.Table
 	bootstrapPeers *hostname.PeerList
-	resolver       *resolver.Resolver
-	clock          *clock.Clock
-	seeker         *seeker.Seeker
 
 	probeSeeker    *seeker.Seeker
 	monitor        *health.Monitor
@@ -184,23 +178,8 @@ func (p *Peer) FormatID() string {
 // Address returns the local address of the peer's socket.
 func (p *Peer) Address() netip.AddrPort { return p.endpoint.Address() }
 
-// Genesis returns the peer's network.
-func (p *Peer) Genesis() *epoch.Genesis { return p.config.Genesis }
-
 // Keys returns the peer's private keys.
 func (p *Peer) Keys() Keys { return p.config.Keys }
 
-// Now returns the corrected time.
-func (p *Peer) Now() time.Time { return p.clock.Now() }
-
-// Seeker returns the part that answers lookups.
-func (p *Peer) Seeker() *seeker.Seeker { return p.seeker }
-
 // ProbeSeeker returns the seeker for diagnostic lookups, which count in no statistics.
 func (p *Peer) ProbeSeeker() *seeker.Seeker { return p.probeSeeker }
-
-// Resolver returns the peer's cache of headers and descriptors.
-func (p *Peer) Resolver() *resolver.Resolver { return p.resolver }
-
-// Client returns the client that sends from the peer's socket.
-func (p *Peer) Client() *rpc.Client { return p.client }

@@ -19,11 +19,12 @@ const relayCacheFile = "relays.json"
 func (p *Peer) addRelays(direct transport.Network) (transport.Network, error) {
 	config := &p.config
 	if len(config.RelayURLs) > 0 {
-		network, err := relay.NewHTTPNetwork(config.RelayURLs, &p.relaySelector)
+		client := relay.NewHTTPClient()
+		network, err := relay.NewHTTPNetwork(config.RelayURLs, &p.relaySelector, client.Post)
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrInvalidConfig, err)
 		}
-		p.addCloser(network.Close)
+		p.addCloser(client.Close)
 		return network, nil
 	}
 	if !config.hasOwnSocket {
@@ -39,10 +40,6 @@ func (p *Peer) addRelays(direct transport.Network) (transport.Network, error) {
 		},
 	}, &p.relaySelector)
 	return p.bridge, nil
-}
-
-func (p *Peer) listAuthorities() epoch.AuthoritySet {
-	return p.resolver.GetAuthorities()
 }
 
 func (p *Peer) startRelay() error {

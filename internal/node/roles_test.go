@@ -21,7 +21,7 @@ func TestReplayedAnnouncementOfOldGenerationIsIgnored(t *testing.T) {
 	for range 2 * enrollment.MaxAnnouncementCount {
 		announcements = append(announcements, &message.Announcement{Header: new(directory.SignHeader(directory.AddGeneration(0, 1, nil)))})
 	}
-	p := &Peer{resolver: resolver.New(resolver.Config{Genesis: genesis, Now: time.Now})}
+	p := &Peer{Reader: Reader{resolver: resolver.New(resolver.Config{Genesis: genesis, Now: time.Now})}}
 	for _, announcement := range slices.Backward(announcements) {
 		p.handleAnnouncement(announcement)
 	}

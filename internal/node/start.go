@@ -7,9 +7,7 @@ import (
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/node/discovery/address"
 	"example.com/cohortnet/internal/node/discovery/clock"
-	"example.com/cohortnet/internal/node/discovery/introduction"
 	"example.com/cohortnet/internal/node/discovery/replicalist"
-	"example.com/cohortnet/internal/node/discovery/resolver"
 	"example.com/cohortnet/internal/node/health"
 	"example.com/cohortnet/internal/node/read/seeker"
 	"example.com/cohortnet/internal/node/read/server"
@@ -76,26 +74,10 @@ func (p *Peer) openDirectory() error {
 	return config.loadKeys()
 }
 
-func (p *Peer) startSeeker() (err error) {
-	config := &p.config
-	p.clock = p.newClock()
-	p.resolver = resolver.New(resolver.Config{
-		Genesis: config.Genesis, Now: p.Now, Client: p.client, Mux: p.mux, IsLookupOnly: config.Mode == ModeSeek,
-		FS: config.FS, Directory: config.getPath(resolverDirectory),
-		ListBootstrapPeers: p.bootstrapPeers.ListAddresses, CheckClock: p.clock.Synchronize, Logger: config.Logger,
-	})
-	p.addCloser(p.resolver.SaveCache)
-	p.addCloser(p.clock.Close)
-	p.seeker, err = seeker.New(seeker.Config{
-		Genesis: config.Genesis, Client: p.client, Resolver: p.resolver,
-		Now: p.clock.ReadLookupTime, CheckClock: p.clock.Synchronize, ClockObserver: p.clock, Options: config.Lookup, Logger: config.Logger,
-		Introducer: introduction.NewClient(introduction.Config{Genesis: config.Genesis, Client: p.client, Resolver: p.resolver, Clock: p.clock}),
-	})
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrInvalidConfig, err)
-	}
-	p.addCloser(p.seeker.Close)
-	return nil
+func (p *Peer) startSeeker() error {
+	err := p.startReader(&p.config, p.mux, p.bootstrapPeers.ListAddresses)
+	p.addCloser(p.stopReader)
+	return err
 }
 
 func (p *Peer) startMonitor() (err error) {

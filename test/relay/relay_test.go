@@ -118,7 +118,7 @@ func (n *testNetwork) testLyingHTTPRelays(t *testing.T) {
 func (n *testNetwork) testToken(t *testing.T) {
 	url := startServer(t, n.newRelayHandler(t, apiToken))
 	for url, isAllowed := range map[string]bool{url: false, strings.Replace(url, "//", "//:"+apiToken+"@", 1): true} {
-		network := must(relay.NewHTTPNetwork([]string{url}, &relay.Selector{}))
+		network := must(relay.NewHTTPNetwork([]string{url}, &relay.Selector{}, relay.NewHTTPClient().Post))
 		_, err := rpc.GetTimestamp.Call(t.Context(), rpc.NewClient(network, n.Genesis.NetworkID()), n.Genesis.Authorities[0].Address, &message.TimestampRequest{})
 		if (err == nil) != isAllowed {
 			t.Errorf("url=%s: error=%v, expected isAllowed=%t", url, err, isAllowed)

@@ -17,24 +17,33 @@ import (
 
 // Local is the Service of a peer in this process.
 type Local struct {
-	peer       *node.Peer
+	*Lookups
+	peer *node.Peer
+}
+
+// NewLocal returns the service of p, which the caller closes.
+func NewLocal(p *node.Peer) *Local { return &Local{NewLookups(&p.Reader), p} }
+
+// Lookups is the part of Local that needs only a node.Reader. The JavaScript package runs it too.
+type Lookups struct {
+	reader     *node.Reader
 	resumable  resumableLookups
 	topicNames *lru.Cache[string, struct{}]
 }
 
-// NewLocal returns the service of p, which the caller closes.
-func NewLocal(p *node.Peer) *Local {
+// NewLookups returns the lookups of reader.
+func NewLookups(reader *node.Reader) *Lookups {
 	topicNames, _ := lru.New[string, struct{}](maxTopicNameCount) // fails only for a size below 1
-	return &Local{peer: p, topicNames: topicNames}
+	return &Lookups{reader: reader, topicNames: topicNames}
 }
 
 // List implements Service.
-func (l *Local) List(ctx context.Context, topic string, query ListQuery) (*Result, error) {
+func (l *Lookups) List(ctx context.Context, topic string, query ListQuery) (*Result, error) {
 	id, err := record.NewTopicID(topic)
 	if err != nil {
 		return nil, err
 	}
-	page, err := l.peer.Seeker().List(ctx, id, query)
+	page, err := l.reader.Seeker().List(ctx, id, query)
 	if err != nil {
 		return nil, err
 	}
@@ -42,13 +51,13 @@ func (l *Local) List(ctx context.Context, topic string, query ListQuery) (*Resul
 }
 
 // FindProvider implements Service.
-func (l *Local) FindProvider(ctx context.Context, topic, providerID string) (*Result, error) {
+func (l *Lookups) FindProvider(ctx context.Context, topic, providerID string) (*Result, error) {
 	id, topicErr := record.NewTopicID(topic)
 	key, keyErr := record.ParsePublicKey(providerID)
 	if err := errors.Join(topicErr, keyErr); err != nil {
 		return nil, err
 	}
-	found, err := l.peer.Seeker().FindProvider(ctx, id, key)
+	found, err := l.reader.Seeker().FindProvider(ctx, id, key)
 	if err != nil {
 		return nil, err
 	}
@@ -56,12 +65,12 @@ func (l *Local) FindProvider(ctx context.Context, topic, providerID string) (*Re
 }
 
 // DescribeTopic implements Service.
-func (l *Local) DescribeTopic(ctx context.Context, topic string) (*Topic, error) {
+func (l *Lookups) DescribeTopic(ctx context.Context, topic string) (*Topic, error) {
 	id, err := record.NewTopicID(topic)
 	if err != nil {
 		return nil, err
 	}
-	described, err := l.peer.Seeker().DescribeTopic(ctx, id)
+	described, err := l.reader.Seeker().DescribeTopic(ctx, id)
 	if err != nil {
 		return nil, err
 	}
@@ -69,12 +78,12 @@ func (l *Local) DescribeTopic(ctx context.Context, topic string) (*Topic, error)
 }
 
 // DownloadSnapshot implements Service.
-func (l *Local) DownloadSnapshot(ctx context.Context, topic string, rules proof.Rules) (*proof.Document, error) {
+func (l *Lookups) DownloadSnapshot(ctx context.Context, topic string, rules proof.Rules) (*proof.Document, error) {
 	id, err := record.NewTopicID(topic)
 	if err := errors.Join(err, rules.Validate()); err != nil {
 		return nil, err
 	}
-	downloaded, err := l.peer.Seeker().Download(ctx, id)
+	downloaded, err := l.reader.Seeker().Download(ctx, id)
 	if err != nil {
 		return nil, err
 	}
@@ -82,12 +91,12 @@ func (l *Local) DownloadSnapshot(ctx context.Context, topic string, rules proof.
 }
 
 // Watch implements Service.
-func (l *Local) Watch(ctx context.Context, topic string, filter sampling.Filter) iter.Seq2[Event, error] {
+func (l *Lookups) Watch(ctx context.Context, topic string, filter sampling.Filter) iter.Seq2[Event, error] {
 	return l.IterateEvents(ctx, topic, seeker.WatchOptions{Filter: filter})
 }
 
 // IterateEvents is Watch with further options.
-func (l *Local) IterateEvents(ctx context.Context, topic string, options seeker.WatchOptions) iter.Seq2[Event, error] {
+func (l *Lookups) IterateEvents(ctx context.Context, topic string, options seeker.WatchOptions) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
 		id, err := record.NewTopicID(topic)
 		if err := errors.Join(err, options.Filter.Validate()); err != nil {
@@ -95,7 +104,7 @@ func (l *Local) IterateEvents(ctx context.Context, topic string, options seeker.
 			return
 		}
 		warnings := spelling.ListWarnings(topic, options.Filter.RequiredTags, options.Filter.ExcludedTags)
-		for event := range l.peer.Seeker().IterateEvents(ctx, id, options) {
+		for event := range l.reader.Seeker().IterateEvents(ctx, id, options) {
 			converted := newEvent(event)
 			converted.Warnings, warnings = warnings, nil
 			if options.ConfirmSnapshots && event.Kind != seeker.EventStale && event.Kind != seeker.EventRemoved {
@@ -113,11 +122,11 @@ func (l *Local) IterateEvents(ctx context.Context, topic string, options seeker.
 }
 
 // completeLookup converts the result of a lookup, and remembers the name of a topic that has providers.
-func (l *Local) completeLookup(topic string, filter sampling.Filter, source *seeker.Result) *Result {
+func (l *Lookups) completeLookup(topic string, filter sampling.Filter, source *seeker.Result) *Result {
 	if source.Population > 0 {
 		l.AddTopicName(topic)
 	}
-	result := newResult(source, l.peer.Now())
+	result := newResult(source, l.reader.Now())
 	result.Warnings = spelling.ListWarnings(topic, filter.RequiredTags, filter.ExcludedTags)
 	return result
 }

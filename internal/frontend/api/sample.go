@@ -20,7 +20,7 @@ const (
 )
 
 // Sample implements Service.
-func (l *Local) Sample(ctx context.Context, topic string, query SampleQuery) (*Result, error) {
+func (l *Lookups) Sample(ctx context.Context, topic string, query SampleQuery) (*Result, error) {
 	sample, err := seeker.TraceLookup(ctx, query.IncludeTrace, func(ctx context.Context) (*seeker.Result, error) {
 		return l.runSample(ctx, topic, &query)
 	})
@@ -43,21 +43,21 @@ func (l *Local) Sample(ctx context.Context, topic string, query SampleQuery) (*R
 }
 
 // runSample sets query to that of the lookup that it resumes.
-func (l *Local) runSample(ctx context.Context, topic string, query *SampleQuery) (*seeker.Result, error) {
+func (l *Lookups) runSample(ctx context.Context, topic string, query *SampleQuery) (*seeker.Result, error) {
 	id, err := record.NewTopicID(topic)
 	if err != nil {
 		return nil, err
 	}
 	if query.ResumeToken == "" {
 		options := seeker.SampleOptions{Count: query.Count, AllowPartial: query.AllowPartial, Filter: query.Filter, Transcript: query.IncludeProof}
-		return l.peer.Seeker().Sample(ctx, id, options)
+		return l.reader.Seeker().Sample(ctx, id, options)
 	}
 	resumed, err := l.resumable.takeLookup(resumeKey{topic, query.ResumeToken}, query)
 	if err != nil {
 		return nil, err
 	}
 	*query = resumed.query
-	return l.peer.Seeker().Resume(ctx, resumed.lookup)
+	return l.reader.Seeker().Resume(ctx, resumed.lookup)
 }
 
 // resumableLookups holds failed samples until they are resumed or resumeLifetime has passed.

@@ -11,7 +11,7 @@ import (
 const maxTopicNameCount = 64
 
 // AddTopicName adds name to NodeStatus.Topics, until later names have displaced it.
-func (l *Local) AddTopicName(name string) {
+func (l *Lookups) AddTopicName(name string) {
 	if id, err := record.NewTopicID(name); err == nil && name != cidtopic.FormatID(id) {
 		l.topicNames.Add(name, struct{}{})
 	}

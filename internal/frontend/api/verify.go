@@ -43,8 +43,8 @@ func VerifyDocument(genesis *epoch.Genesis, document *proof.Document, expected C
 }
 
 // VerifyDocument is the function VerifyDocument for the node's network.
-func (l *Local) VerifyDocument(document *proof.Document, expected Commitment) (*Verification, error) {
-	verification, err := VerifyDocument(l.peer.Genesis(), document, expected)
+func (l *Lookups) VerifyDocument(document *proof.Document, expected Commitment) (*Verification, error) {
+	verification, err := VerifyDocument(l.reader.Genesis(), document, expected)
 	if err != nil {
 		return nil, NewError(StatusInvalid, "%v", err)
 	}
@@ -52,8 +52,8 @@ func (l *Local) VerifyDocument(document *proof.Document, expected Commitment) (*
 }
 
 // CreateDraw is proof.Draw for the node's network.
-func (l *Local) CreateDraw(snapshot *proof.Document, seed string) (*proof.Document, error) {
-	draw, err := proof.Draw(l.peer.Genesis(), snapshot, seed)
+func (l *Lookups) CreateDraw(snapshot *proof.Document, seed string) (*proof.Document, error) {
+	draw, err := proof.Draw(l.reader.Genesis(), snapshot, seed)
 	if err != nil {
 		return nil, NewError(StatusInvalid, "%v", err)
 	}

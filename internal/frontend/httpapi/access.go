@@ -59,6 +59,7 @@ func isLoopback(hostPort string) bool {
 // checkOrigin refuses foreign Host headers, which DNS rebinding produces, and cross-site writes.
 func (a Access) checkOrigin(next http.Handler) http.Handler {
 	protection := http.NewCrossOriginProtection()
+	protection.AddInsecureBypassPattern(relayPattern) // forwards only reads
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		// A cached response would outlive leases and withdrawals.
 		writer.Header().Set("Cache-Control", "no-store")
@@ -70,6 +71,21 @@ func (a Access) checkOrigin(next http.Handler) http.Handler {
 		} else {
 			next.ServeHTTP(writer, request)
 		}
+	})
+}
+
+// allowAnyOrigin lets a page of any origin call next with method. It is only for routes that change nothing.
+func allowAnyOrigin(method string, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Access-Control-Allow-Origin", "*")
+		writer.Header().Set("Access-Control-Allow-Methods", method+", OPTIONS")
+		writer.Header().Set("Access-Control-Allow-Headers", "Authorization, Content-Type")
+		if request.Method == http.MethodOptions {
+			writer.Header().Set("Access-Control-Max-Age", "7200")
+			writer.WriteHeader(http.StatusNoContent)
+			return
+		}
+		next.ServeHTTP(writer, request)
 	})
 }
 

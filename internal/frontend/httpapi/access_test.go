@@ -141,10 +141,10 @@ func FuzzQueryRoundTrip(f *testing.F) {
 	f.Add("count=5&tag=a%26b&tag=c&min_capacity=2&proof=1&exclude_id=12D3KooWD3eckifWpRn9wQpMG9R9hX3sD158z7EqHWmweQAJU5SA")
 	f.Fuzz(func(t *testing.T, rawQuery string) {
 		var first, second api.SampleQuery
-		if bindSampleQuery(&first).decode(rawQuery) != nil {
+		if api.BindSampleQuery(&first).Decode(rawQuery) != nil {
 			t.Skip()
 		}
-		if err := bindSampleQuery(&second).decode(bindSampleQuery(&first).encode()); err != nil || !reflect.DeepEqual(first, second) {
+		if err := api.BindSampleQuery(&second).Decode(api.BindSampleQuery(&first).Encode()); err != nil || !reflect.DeepEqual(first, second) {
 			t.Errorf("decoded %+v, then %+v: err=%v", first, second, err)
 		}
 	})

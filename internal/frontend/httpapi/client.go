@@ -59,19 +59,19 @@ func (c *Client) Withdraw(ctx context.Context, topic string) (*api.Confirmation,
 
 // Sample implements api.Service.
 func (c *Client) Sample(ctx context.Context, topic string, query api.SampleQuery) (*api.Result, error) {
-	bound := bindSampleQuery(&query)
+	bound := api.BindSampleQuery(&query)
 	if !query.AllowPartial {
 		delete(bound, "allow_partial") // An explicit false would override that of a resumed lookup.
 	}
 	if !query.IncludeTrace {
 		delete(bound, "trace") // Older nodes reject the parameter.
 	}
-	return getResource(ctx, c, locateTopic(topic, "/sample?"+bound.encode()), isResult)
+	return getResource(ctx, c, locateTopic(topic, "/sample?"+bound.Encode()), isResult)
 }
 
 // List implements api.Service.
 func (c *Client) List(ctx context.Context, topic string, query api.ListQuery) (*api.Result, error) {
-	return getResource(ctx, c, locateTopic(topic, "/providers?"+bindListQuery(&query).encode()), isResult)
+	return getResource(ctx, c, locateTopic(topic, "/providers?"+api.BindListQuery(&query).Encode()), isResult)
 }
 
 // FindProvider implements api.Service.
@@ -91,7 +91,7 @@ func (c *Client) DownloadSnapshot(ctx context.Context, topic string, rules proof
 		proof.Document
 		api.Error
 	}
-	received, err := getResource(ctx, c, locateTopic(topic, "/snapshot?"+bindRules(&rules).encode()),
+	received, err := getResource(ctx, c, locateTopic(topic, "/snapshot?"+api.BindRules(&rules).Encode()),
 		func(received *outcome) bool { return received.Kind == proof.KindSnapshot || received.Reason != "" })
 	if err != nil {
 		return nil, err

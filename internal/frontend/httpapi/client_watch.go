@@ -25,7 +25,7 @@ func (c *Client) Watch(ctx context.Context, topic string, filter sampling.Filter
 	return func(yield func(api.Event, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		target := locateTopic(topic, "/events?"+parameters{}.addFilter(&filter).encode())
+		target := locateTopic(topic, "/events?"+api.Parameters{}.AddFilter(&filter).Encode())
 		target.header.Set(confirmSnapshotsHeader, "true")
 		body, err := c.sendRequest(ctx, http.MethodGet, target.path, target.header, nil)
 		if err != nil {

@@ -26,7 +26,7 @@ const (
 func (h *handlers) streamEvents(writer http.ResponseWriter, request *http.Request) {
 	var filter sampling.Filter
 	_, topicErr := record.NewTopicID(request.PathValue("topic"))
-	if err := cmp.Or(topicErr, (parameters{}).addFilter(&filter).decode(request.URL.RawQuery), filter.Validate()); err != nil {
+	if err := cmp.Or(topicErr, (api.Parameters{}).AddFilter(&filter).Decode(request.URL.RawQuery), filter.Validate()); err != nil {
 		writeError(writer, err)
 		return
 	}

@@ -5,7 +5,6 @@ import (
 	"net/http"
 
 	"example.com/cohortnet/internal/frontend/api"
-	"example.com/cohortnet/internal/node/read/proof"
 )
 
 // handlers decodes /v1 requests into calls of the api.Local method with the same name.
@@ -43,29 +42,11 @@ func (h *handlers) describeTopic(request *http.Request) (any, error) {
 }
 
 func (h *handlers) sample(request *http.Request) (any, error) {
-	var query api.SampleQuery
-	if !request.URL.Query().Has("resume") {
-		query.Count = api.DefaultSampleCount
-	}
-	if err := bindSampleQuery(&query).decode(request.URL.RawQuery); err != nil {
-		return nil, err
-	}
-	result, err := h.service.Sample(request.Context(), request.PathValue("topic"), query)
-	if err == nil && result.Status == api.StatusPartial && !query.AllowPartial && request.URL.Query().Has("allow_partial") {
-		return nil, &api.Error{
-			Status: api.StatusRefused, Reason: "the resumed sample is partial, and allow_partial=false",
-			Faults: result.Faults, ResumeToken: result.ResumeToken, Trace: result.Trace,
-		}
-	}
-	return result, err
+	return h.service.SampleByQuery(request.Context(), request.PathValue("topic"), request.URL.RawQuery)
 }
 
 func (h *handlers) list(request *http.Request) (any, error) {
-	var query api.ListQuery
-	if err := bindListQuery(&query).decode(request.URL.RawQuery); err != nil {
-		return nil, err
-	}
-	return h.service.List(request.Context(), request.PathValue("topic"), query)
+	return h.service.ListByQuery(request.Context(), request.PathValue("topic"), request.URL.RawQuery)
 }
 
 func (h *handlers) findProvider(request *http.Request) (any, error) {
@@ -73,11 +54,7 @@ func (h *handlers) findProvider(request *http.Request) (any, error) {
 }
 
 func (h *handlers) downloadSnapshot(request *http.Request) (any, error) {
-	rules := proof.Rules{Count: api.DefaultSampleCount}
-	if err := bindRules(&rules).decode(request.URL.RawQuery); err != nil {
-		return nil, err
-	}
-	return h.service.DownloadSnapshot(request.Context(), request.PathValue("topic"), rules)
+	return h.service.DownloadSnapshotByQuery(request.Context(), request.PathValue("topic"), request.URL.RawQuery)
 }
 
 // checkHealth needs no token, so it omits the problem, which can name peers and paths.

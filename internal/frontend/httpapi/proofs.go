@@ -5,37 +5,14 @@ import (
 
 	"example.com/cohortnet/internal/format/identity"
 	"example.com/cohortnet/internal/frontend/api"
-	"example.com/cohortnet/internal/node/read/proof"
 )
 
 func (h *handlers) createDraw(request *http.Request) (any, error) {
-	var seed string
-	snapshot, err := decodeDocument(request, parameters{"seed": &seed})
-	if err != nil {
-		return nil, err
-	}
-	return h.service.CreateDraw(snapshot, seed)
+	return h.service.CreateDrawByQuery(request.URL.RawQuery, func() ([]byte, error) { return readBody(request, maxDocumentLength) })
 }
 
 func (h *handlers) verifyDocument(request *http.Request) (any, error) {
-	var expected api.Commitment
-	document, err := decodeDocument(request, parameters{"digest": &expected.Digest, "seed": &expected.Seed})
-	if err != nil {
-		return nil, err
-	}
-	return h.service.VerifyDocument(document, expected)
-}
-
-// decodeDocument decodes the query of request into query, and returns the document in its body.
-func decodeDocument(request *http.Request, query parameters) (*proof.Document, error) {
-	if err := query.decode(request.URL.RawQuery); err != nil {
-		return nil, err
-	}
-	body, err := readBody(request, maxDocumentLength)
-	if err != nil {
-		return nil, err
-	}
-	return proof.Parse(body)
+	return h.service.VerifyDocumentByQuery(request.URL.RawQuery, func() ([]byte, error) { return readBody(request, maxDocumentLength) })
 }
 
 func (h *handlers) proveIdentity(request *http.Request) (any, error) {

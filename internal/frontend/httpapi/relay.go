@@ -12,7 +12,10 @@ import (
 	"example.com/cohortnet/internal/node/relay"
 )
 
-const relayPattern = "POST " + relay.HTTPPath + "{destination}"
+const (
+	relayPattern          = "POST " + relay.HTTPPath + "{destination}"
+	relayPreflightPattern = "OPTIONS " + relay.HTTPPath + "{destination}"
+)
 
 // newRelayHandler needs no token in a public network, where anyone can send the same requests over UDP.
 func newRelayHandler(config Config) http.Handler {

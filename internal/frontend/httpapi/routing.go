@@ -188,17 +188,3 @@ func (f routingFilter) acceptsProtocols(protocols []string) bool {
 	}
 	return len(f.protocols) == 0 || slices.ContainsFunc(protocols, func(name string) bool { return slices.Contains(f.protocols, name) })
 }
-
-// allowAnyOrigin adds the CORS headers that let a page of any origin read provider records.
-func allowAnyOrigin(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		writer.Header().Set("Access-Control-Allow-Origin", "*")
-		writer.Header().Set("Access-Control-Allow-Methods", "GET, OPTIONS")
-		writer.Header().Set("Access-Control-Allow-Headers", "Authorization")
-		if request.Method == http.MethodOptions {
-			writer.WriteHeader(http.StatusNoContent)
-			return
-		}
-		next.ServeHTTP(writer, request)
-	})
-}

@@ -2,7 +2,7 @@
 // also offers Delegated Routing V1, Prometheus metrics and the dashboard. openapi.yaml specifies /v1.
 //
 // Whoever can write through the API acts with the node's identity. Without a token the server accepts only loopback
-// connections, and only writes of its own user and root. It refuses the requests that a foreign web page can make a browser send.
+// connections, and only writes of its own user and root. A foreign web page can use only the relay and Delegated Routing.
 package httpapi
 
 import (
@@ -135,8 +135,10 @@ func NewHandler(lifetime context.Context, config Config) http.Handler {
 		mux.Handle(pattern, metrics.instrumentRoute(pattern, config.requireAccess(pattern, applyTopicHeader(handler))))
 	}
 	routing := config.requireToken(requests(newRoutingHandler(h.service, config.Peer.Genesis().Parameters.AllowPrivateAddresses)))
-	mux.Handle("/routing/v1/", metrics.instrumentRoute("/routing/v1/", allowAnyOrigin(routing)))
-	mux.Handle(relayPattern, metrics.instrumentRoute(relayPattern, newRelayHandler(config)))
+	mux.Handle("/routing/v1/", metrics.instrumentRoute("/routing/v1/", allowAnyOrigin(http.MethodGet, routing)))
+	relaying := allowAnyOrigin(http.MethodPost, newRelayHandler(config))
+	mux.Handle(relayPattern, metrics.instrumentRoute(relayPattern, relaying))
+	mux.Handle(relayPreflightPattern, relaying)
 	if config.EnableProfiling {
 		mux.Handle("GET /debug/pprof/", requireLoopback(config.requireToken(http.HandlerFunc(pprof.Index))))
 		mux.Handle("GET /debug/pprof/profile", requireLoopback(config.requireToken(http.HandlerFunc(pprof.Profile))))

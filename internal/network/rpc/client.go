@@ -12,7 +12,14 @@ type Client struct {
 	preamble preamble
 	peers    *transport.PeerTable
 	engine   *request.Engine
-	endpoint *transport.Endpoint // Nil if network is not backed by one.
+	endpoint egressMeter // Nil if network is not backed by an endpoint.
+}
+
+// egressMeter is the part of a transport.Endpoint that a Client uses. The concrete type would link QUIC into the WebAssembly module.
+type egressMeter interface {
+	GetEgress() transport.Egress
+	ExtendBudget(size int)
+	Statistics() transport.Statistics
 }
 
 // NewClient returns a client for the network with networkID. It has a peer table of its own, and no egress limit.

@@ -1,44 +1,37 @@
 package relay
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"fmt"
-	"io"
-	"net/http"
 	"net/netip"
 	"net/url"
-	"time"
 
-	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/network/transport"
 )
 
 // HTTPPath is followed by the destination's ip:port. The bodies of a POST and of its response are frames.
 const HTTPPath = "/v1/relay/"
 
+// PostFunc sends frame to target as application/octet-stream, with the password of target as the bearer token. It follows
+// no redirect, and fails for a response of more than rpc.MaxRelayedResponseLength bytes.
+type PostFunc func(ctx context.Context, target *url.URL, frame []byte) (statusCode int, body []byte, _ error)
+
 // HTTPNetwork is a transport.Network that sends reads through the HTTP ports of nodes, and refuses all other methods.
 type HTTPNetwork struct {
-	client   http.Client
 	selector *Selector
 	routes   []*route
 }
 
 // NewHTTPNetwork returns a network that uses the nodes at baseURLs. The password of a URL is that node's API token.
-func NewHTTPNetwork(baseURLs []string, selector *Selector) (*HTTPNetwork, error) {
-	n := &HTTPNetwork{selector: selector, client: http.Client{
-		Transport:     &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: maxPendingCount, IdleConnTimeout: time.Minute},
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-		Timeout:       2 * callTimeout,
-	}}
+func NewHTTPNetwork(baseURLs []string, selector *Selector, post PostFunc) (*HTTPNetwork, error) {
+	n := &HTTPNetwork{selector: selector}
 	for index, text := range baseURLs {
 		baseURL, err := url.Parse(text)
 		if err != nil || baseURL.Host == "" || baseURL.Scheme != "http" && baseURL.Scheme != "https" {
 			return nil, fmt.Errorf("relay URL at index=%d is not of the form http://host:port or https://host", index)
 		}
 		n.routes = append(n.routes, &route{weight: 1, call: func(ctx context.Context, destination netip.AddrPort, frame []byte) ([]byte, error) {
-			return n.postFrame(ctx, baseURL.JoinPath(HTTPPath, destination.String()), frame)
+			return postFrame(ctx, post, baseURL.JoinPath(HTTPPath, destination.String()), frame)
 		}})
 	}
 	return n, nil
@@ -60,28 +53,16 @@ func (n *HTTPNetwork) CallStream(ctx context.Context, to netip.AddrPort, frame [
 // Send implements transport.Network. One-way messages are not relayed.
 func (*HTTPNetwork) Send(netip.AddrPort, []byte, transport.Class) {}
 
-// Close closes the idle connections.
-func (n *HTTPNetwork) Close() { n.client.CloseIdleConnections() }
-
-func (n *HTTPNetwork) postFrame(ctx context.Context, target *url.URL, frame []byte) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, target.String(), bytes.NewReader(frame))
+func postFrame(ctx context.Context, post PostFunc, target *url.URL, frame []byte) ([]byte, error) {
+	const statusOK = 200
+	ctx, cancel := context.WithTimeout(ctx, 2*callTimeout)
+	defer cancel()
+	statusCode, body, err := post(ctx, target, frame)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("call relay=%s: %w", target.Host, err)
 	}
-	request.Header.Set("Content-Type", "application/octet-stream")
-	if token, isSet := target.User.Password(); isSet {
-		request.Header.Set("Authorization", "Bearer "+token)
-	}
-	response, err := n.client.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	body, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, rpc.MaxRelayedResponseLength))
-	if err := errors.Join(err, response.Body.Close()); err != nil {
-		return nil, fmt.Errorf("read from relay=%s: %w", target.Host, err)
-	}
-	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("relay=%s replied with statusCode=%d: %.200q", target.Host, response.StatusCode, body)
+	if statusCode != statusOK {
+		return nil, fmt.Errorf("relay=%s replied with statusCode=%d: %.200q", target.Host, statusCode, body)
 	}
 	return body, nil
 }

@@ -1,4 +1,4 @@
-package httpapi
+package api
 
 import (
 	"errors"
@@ -9,37 +9,40 @@ import (
 	"strconv"
 
 	"example.com/cohortnet/internal/format/record"
-	"example.com/cohortnet/internal/frontend/api"
 	"example.com/cohortnet/internal/node/read/proof"
 	"example.com/cohortnet/internal/protocol/sampling"
 )
 
-// parameters maps query parameter names to pointers to their fields. The server decodes and the
+// Parameters maps query parameter names to pointers to their fields. The server decodes and the
 // client encodes through the same binding, so the two cannot diverge.
-type parameters map[string]any
+type Parameters map[string]any
 
 // optionalToken selects another operation by its absence, so it must not be given empty.
 type optionalToken string
 
-func bindSampleQuery(query *api.SampleQuery) parameters {
-	return parameters{
+// BindSampleQuery returns the parameters of Service.Sample.
+func BindSampleQuery(query *SampleQuery) Parameters {
+	return Parameters{
 		"count":         &query.Count,
 		"allow_partial": &query.AllowPartial,
 		"proof":         &query.IncludeProof,
 		"trace":         &query.IncludeTrace,
 		"resume":        (*optionalToken)(&query.ResumeToken),
-	}.addFilter(&query.Filter)
+	}.AddFilter(&query.Filter)
 }
 
-func bindListQuery(query *api.ListQuery) parameters {
-	return parameters{"cursor": &query.Cursor, "limit": &query.Limit, "allow_partial": &query.AllowPartial}.addFilter(&query.Filter)
+// BindListQuery returns the parameters of Service.List.
+func BindListQuery(query *ListQuery) Parameters {
+	return Parameters{"cursor": &query.Cursor, "limit": &query.Limit, "allow_partial": &query.AllowPartial}.AddFilter(&query.Filter)
 }
 
-func bindRules(rules *proof.Rules) parameters {
-	return parameters{"count": &rules.Count}.addFilter(&rules.Filter)
+// BindRules returns the parameters of Service.DownloadSnapshot.
+func BindRules(rules *proof.Rules) Parameters {
+	return Parameters{"count": &rules.Count}.AddFilter(&rules.Filter)
 }
 
-func (p parameters) addFilter(filter *sampling.Filter) parameters {
+// AddFilter adds the parameters of filter to p, and returns p.
+func (p Parameters) AddFilter(filter *sampling.Filter) Parameters {
 	p["tag"] = &filter.RequiredTags
 	p["exclude_tag"] = &filter.ExcludedTags
 	p["min_capacity"] = &filter.MinCapacity
@@ -48,20 +51,20 @@ func (p parameters) addFilter(filter *sampling.Filter) parameters {
 	return p
 }
 
-// decode sets the fields that rawQuery names. An unknown name is an error, because a misspelled
+// Decode sets the fields that rawQuery names. An unknown name is an error, because a misspelled
 // or misplaced filter would otherwise yield an unfiltered result.
-func (p parameters) decode(rawQuery string) error {
+func (p Parameters) Decode(rawQuery string) error {
 	query, err := url.ParseQuery(rawQuery)
 	if err != nil {
-		return api.NewError(api.StatusInvalid, "parse query: %v", err)
+		return NewError(StatusInvalid, "parse query: %v", err)
 	}
 	for name, values := range query {
 		field, isKnown := p[name]
 		if !isKnown {
-			return api.NewError(api.StatusInvalid, "unknown query parameter %.64q, expected one of %v", name, slices.Sorted(maps.Keys(p)))
+			return NewError(StatusInvalid, "unknown query parameter %.64q, expected one of %v", name, slices.Sorted(maps.Keys(p)))
 		}
 		if err := decodeField(field, values); err != nil {
-			return api.NewError(api.StatusInvalid, "query parameter %s=%.64q: %v", name, values[len(values)-1], err)
+			return NewError(StatusInvalid, "query parameter %s=%.64q: %v", name, values[len(values)-1], err)
 		}
 	}
 	return nil
@@ -112,8 +115,8 @@ func decodeScalar(field any, value string) (err error) {
 	return nil
 }
 
-// encode returns the query string of all fields.
-func (p parameters) encode() string {
+// Encode returns the query string of all fields.
+func (p Parameters) Encode() string {
 	query := url.Values{}
 	for name, field := range p {
 		switch field := field.(type) {
