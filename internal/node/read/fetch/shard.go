@@ -20,6 +20,8 @@ const (
 	minRecordsPerPage = 16
 	// largeDeltaHedgeDelay replaces the estimate from reply times, which concurrent large deltas inflate.
 	largeDeltaHedgeDelay = 700 * time.Millisecond
+	// freeParentCallCount parents, and then one member, are asked for the update of a split topic's shard outside the retry budget.
+	freeParentCallCount = 2
 	// baseRetention is how long servers hold a version that a delta can start from, in milliseconds.
 	baseRetention = 20_000
 )
@@ -98,6 +100,7 @@ func (c *Client) runTransfer(ctx context.Context, pin *Pin, shard int, base Base
 		err = e.askMembers(ctx, shard, e.policy.IsRetry)
 	case e.queryParents(ctx, parents) != nil:
 		c.LocateShards(ctx, pin)
+		e.policy.IsPrepaid = !e.policy.IsRetry && len(pin.Shards) > 1
 		err = e.askMembers(ctx, shard, true)
 	}
 	if err != nil {
@@ -106,9 +109,13 @@ func (c *Client) runTransfer(ctx context.Context, pin *Pin, shard int, base Base
 	return result, nil
 }
 
-// queryParents makes one pass over parents, which hold the request while they load the shard themselves.
+// queryParents makes one pass over parents, which hold the request while they load the shard themselves. A busy parent refuses the
+// deltas of many shards at once. With one token of the retry budget each, the replica would fall further behind in every slot.
 func (e exchange[Response]) queryParents(ctx context.Context, parents []netip.AddrPort) error {
 	e.policy.HedgeDelay, e.policy.MaxCallCount = DeltaHoldTime, maxParentCallCount
+	if len(e.pin.Shards) > 1 && !e.policy.IsRetry {
+		e.policy.MaxCallCount, e.policy.IsFree = freeParentCallCount, true
+	}
 	ctx, cancel := context.WithTimeout(ctx, limitToHalf(ctx, MaxTimeout))
 	defer cancel()
 	return e.askServers(ctx, request.NewTier(parents))

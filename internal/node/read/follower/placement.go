@@ -21,6 +21,9 @@ const (
 	childGroupSize  = TreeDegree * parentGroupSize
 	// directReplicasPerSeat bounds the replicas that fetch from the members what exceeds a bundle.
 	directReplicasPerSeat = 6
+	// Beyond a bundle, a parent can pass maxTreeChangeCount renewals per slot on to each child. A larger change
+	// comes from the members for massChangeFactor times the direct replicas, which is about one for each member.
+	maxTreeChangeCount, massChangeFactor = 600, 3
 	// The members of fullShardCount shards supply as many new replicas per waveInterval.
 	fullShardCount = 16
 	waveInterval   = 3 * time.Second
@@ -58,10 +61,15 @@ func (p *Placement) findShards(pin *fetch.Pin) (first, count int) {
 
 func (p *Placement) isDirect() bool { return p.Index < p.countDirect() }
 
-// sharesMembers reports whether the replica fetches large deltas of a topic with shardCount shards from the members.
-// Fewer shards have fewer members, which supply proportionally fewer replicas.
-func (p *Placement) sharesMembers(shardCount int) bool {
-	return p.isDirect() && p.Index*fullShardCount < p.countDirect()*shardCount
+// sharesMembers reports whether the replica fetches from the members the deltas to pin that exceed a bundle, of which it
+// knows minChangeCount changes. Fewer shards have fewer members, which supply proportionally fewer replicas.
+func (p *Placement) sharesMembers(pin *fetch.Pin, minChangeCount int) bool {
+	_, shardCount := p.findShards(pin)
+	replicaCount := p.countDirect()
+	if minChangeCount > maxTreeChangeCount && shardCount > 1 {
+		replicaCount *= massChangeFactor
+	}
+	return p.Index*fullShardCount < replicaCount*min(shardCount, fullShardCount)
 }
 
 // ListParents returns the possible parents in random order, starting with preferred if it is one. p can be nil.

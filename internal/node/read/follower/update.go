@@ -133,9 +133,9 @@ func (f *Follower) computeLoadTimeout(pin *fetch.Pin) time.Duration {
 
 // selectDeltaParents returns the parents to ask for the deltas that bundle lacks. Parents cannot pass a large
 // change on to all of their children in time, so the members help as many replicas as they can.
-func (f *Follower) selectDeltaParents(bundle fetch.Bundle) []netip.AddrPort {
+func (f *Follower) selectDeltaParents(bundle fetch.Bundle, minChangeCount int) []netip.AddrPort {
 	placement := f.placement.Load()
-	if !bundle.Parent.IsValid() || bundle.IsTruncated && placement.sharesMembers(len(bundle.Pin.Shards)) {
+	if !bundle.Parent.IsValid() || bundle.IsTruncated && placement.sharesMembers(bundle.Pin, minChangeCount) {
 		return nil
 	}
 	return placement.ListParents(bundle.Parent)
@@ -232,7 +232,7 @@ func (f *Follower) fetchDeltas(ctx context.Context, version *Version, indexes []
 		}
 	})
 	totalLength := 0
-	return version.fetchShards(ctx, f.config.Client, indexes, fetch.SourceMembers, f.selectDeltaParents(bundle), func(base, shard snapshot.Shard) {
+	return version.fetchShards(ctx, f.config.Client, indexes, fetch.SourceMembers, f.selectDeltaParents(bundle, version.countMinChanges(indexes)), func(base, shard snapshot.Shard) {
 		if reportProgress(); f.config.Placement == nil {
 			return
 		}

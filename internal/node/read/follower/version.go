@@ -109,6 +109,15 @@ func (v *Version) listOutdated() (outdated []int) {
 	return outdated
 }
 
+// countMinChanges returns the changes to the shards at indexes that their populations reveal.
+func (v *Version) countMinChanges(indexes []int) (count int) {
+	for _, i := range indexes {
+		growth := int(v.Pin.Shards[i].Count) - int(v.bases[i].Weight())
+		count += max(growth, -growth)
+	}
+	return count
+}
+
 // fetchShards completes the shards at indexes, and calls onFetched concurrently for each. source and parents are those
 // of fetch.Client.FetchShard. After an error, v is still usable as a base.
 func (v *Version) fetchShards(ctx context.Context, client *fetch.Client, indexes []int, source fetch.Source, parents []netip.AddrPort, onFetched func(base, shard snapshot.Shard)) error {
