@@ -88,8 +88,6 @@ func newVoter() voter { return voter{Claims: make(rules.OpenVotes)} }
 type Ledger struct {
 	genesis *epoch.Genesis
 	state   state
-	// maxStripeDepth is defaultMaxStripeDepth, except in tests.
-	maxStripeDepth uint8
 
 	// Derived from state.
 	keyCounts          rules.KeyCounts
@@ -132,7 +130,7 @@ func Decode(genesis *epoch.Genesis, encoded []byte) (*Ledger, error) {
 }
 
 func newFromState(genesis *epoch.Genesis, s state) *Ledger {
-	l := &Ledger{genesis: genesis, state: s, maxStripeDepth: defaultMaxStripeDepth, cohorts: make(map[merkle.Hash]*epoch.Cohort)}
+	l := &Ledger{genesis: genesis, state: s, cohorts: make(map[merkle.Hash]*epoch.Cohort)}
 	l.recountMembers()
 	l.decodeRecentCohorts()
 	return l

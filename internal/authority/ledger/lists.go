@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"cmp"
 	"maps"
 	"net/netip"
@@ -16,12 +15,6 @@ import (
 )
 
 const (
-	// defaultMaxStripeDepth limits epoch.ComputeStripeDepth. More stripes bound a replica's memory and start time beyond
-	// 80,000 records, but a seeker must then pin and fetch from each of them. Raise it to epoch.MaxStripeDepth once
-	// replicas and seekers can. See journal/replica-lists.md.
-	defaultMaxStripeDepth = 0
-	// maxStripedTopicCount bounds the split topics with lists, and so the header. The largest ones get them.
-	maxStripedTopicCount = 64
 	// The lists are drawn before their epoch ends if the roster has grown by growthPercentage, or if changePercentage
 	// of its hosts have new round trips. After a loss of lossPercentage, they are drawn with the next cohort.
 	lossPercentage, changePercentage, growthPercentage = 10, 20, 25
@@ -41,6 +34,8 @@ type listState struct {
 	GrownRosterSize int
 	// Regions is that of the latest draw, with the current authority indexes.
 	Regions []epoch.Region
+	// StripesChangedAt holds the time at which each topic whose epoch.StripeSet has a Widening got it.
+	StripesChangedAt map[record.TopicID]int64
 }
 
 // pendingLists holds every input of a draw of the lists except the seed and the roster.
@@ -48,7 +43,7 @@ type pendingLists struct {
 	Regions []epoch.Region
 	// HostRegions holds the region of each element of the roster.
 	HostRegions []uint8
-	Stripes     []epoch.StripeID
+	Stripes     []plannedList
 }
 
 // GetListAddresses returns a list of one of the two latest headers, or nil.
@@ -89,9 +84,9 @@ func (l *Ledger) needsListHeader(latest *epoch.Header, layout *epoch.Layout, has
 		return false
 	}
 	if hasLayoutChanged {
-		return l.lacksLists(layout)
+		return l.lacksLists(layout) || l.hasOutdatedStripes(layout)
 	}
-	return (l.lacksLists(layout) || l.hasUnlistedHosts()) && len(l.getRotation(latest).listDueCohorts(latest, l.state.Time+minListInterval)) == 0
+	return (l.lacksLists(layout) || l.hasUnlistedHosts() || l.hasOutdatedStripes(layout)) && len(l.getRotation(latest).listDueCohorts(latest, l.state.Time+minListInterval)) == 0
 }
 
 // planLists returns the inputs of the lists that shuffle draws, or nil if they remain. shuffle must have its roster.
@@ -100,39 +95,13 @@ func (l *Ledger) planLists(shuffle *pendingShuffle) *pendingLists {
 	hasMerge := slices.ContainsFunc(l.getPreviousHeader().TopicStripes, func(set epoch.StripeSet) bool {
 		return !shuffle.Layout.IsSplit(epoch.GetRootShard(set.Topic))
 	})
-	isDue := slices.Contains(shuffle.Indexes, 0) || hasMerge || l.lacksLists(&shuffle.Layout) || l.hasUnlistedHosts() || l.hasLostHosts()
+	isDue := slices.Contains(shuffle.Indexes, 0) || hasMerge || l.lacksLists(&shuffle.Layout) || l.hasUnlistedHosts() || l.hasLostHosts() || l.hasOutdatedStripes(&shuffle.Layout)
 	if !isDue || !l.usesLists() || len(shuffle.Roster) == 0 {
 		return nil
 	}
 	hosts := s.Measurements.takeRoundTrips(shuffle.Roster)
 	centers := regions.Update(cmp.Or(s.Lists, &listState{}).Regions, hosts, len(s.Authorities))
 	return &pendingLists{Regions: centers, HostRegions: regions.Assign(centers, hosts), Stripes: l.planStripes(&shuffle.Layout)}
-}
-
-// planStripes returns the shared stripes, and those of the largest topics that layout splits.
-func (l *Ledger) planStripes(layout *epoch.Layout) (stripes []epoch.StripeID) {
-	previous, topics := l.getPreviousHeader(), layout.ListSplitTopics()
-	countProviders := func(topic record.TopicID) int { return l.demand.shards[epoch.GetRootShard(topic)].providerCount }
-	addStripes := func(first epoch.StripeID, current *epoch.StripeSet, recordCount int) {
-		first.Depth = min(epoch.ComputeStripeDepth(recordCount, cmp.Or(current, &epoch.StripeSet{}).Depth), l.maxStripeDepth)
-		for first.Index = 0; first.Index < 1<<first.Depth; first.Index++ {
-			stripes = append(stripes, first)
-		}
-	}
-	sharedCount := 0
-	for topic := range l.demand.topics {
-		if !layout.IsSplit(epoch.GetRootShard(topic)) {
-			sharedCount += countProviders(topic)
-		}
-	}
-	addStripes(epoch.StripeID{IsShared: true}, previous.SharedStripes, sharedCount)
-	slices.SortFunc(topics, func(a, b record.TopicID) int {
-		return cmp.Or(countProviders(b)-countProviders(a), bytes.Compare(a[:], b[:]))
-	})
-	for _, topic := range topics[:min(len(topics), maxStripedTopicCount)] {
-		addStripes(epoch.StripeID{Topic: topic}, previous.FindTopicStripes(topic), countProviders(topic))
-	}
-	return stripes
 }
 
 // drawLists replaces the lists that header has inherited with those of shuffle, if it has any. header must have its seed and epoch.
@@ -156,21 +125,24 @@ func (l *Ledger) drawLists(header *epoch.Header, shuffle *pendingShuffle) {
 		hostsByRegion[region] = append(hostsByRegion[region], shuffle.Roster[i].Address)
 	}
 	for region, hosts := range hostsByRegion {
-		previous := make([]epoch.AddressList, len(plan.Stripes))
-		for i, stripe := range plan.Stripes {
-			previous[i] = l.GetListAddresses(findInheritedList(header, epoch.ListID{Stripe: stripe, Region: uint8(region)}))
-		}
 		seed := codec.ComputeDigest("cohortnet/region-seed/1", header.Seed, region)
 		draw := replicas.Draw{Hosts: hosts, Seed: seed, PreviousStep: previousStep, Step: s.Lists.Step}
-		for i, addresses := range draw.UpdateLists(previous) {
-			info, _ := epoch.BuildListPages(addresses)
-			infos[epoch.ListID{Stripe: plan.Stripes[i], Region: uint8(region)}] = info
-			if info.Length > 0 {
-				s.Lists.Addresses[info.Root] = addresses
+		var previous []epoch.AddressList
+		for _, planned := range plan.Stripes {
+			previous, draw.Depths = append(previous, l.getInheritedAddresses(header, planned, uint8(region))), append(draw.Depths, planned.Depth)
+		}
+		for i, interleaved := range draw.UpdateLists(previous) {
+			for part, addresses := range replicas.SplitList(interleaved, draw.Depths[i]) {
+				info, _ := epoch.BuildListPages(addresses)
+				infos[epoch.ListID{Stripe: plan.Stripes[i].getPart(part), Region: uint8(region)}] = info
+				if info.Length > 0 {
+					s.Lists.Addresses[info.Root] = addresses
+				}
 			}
 		}
 	}
 	header.SetLists(plan.Regions, infos)
+	s.Lists.commitWidenings(header, l.getPreviousHeader(), plan.Stripes, s.Time)
 }
 
 // advanceStep ends the terms of one step per epoch, and of one more for each growthPercentage by which the roster has
@@ -181,21 +153,6 @@ func (s *listState) advanceStep(epochCount uint64, rosterSize int) {
 		s.GrownRosterSize += max(s.GrownRosterSize*growthPercentage/100, 1)
 		s.Step++
 	}
-}
-
-// findInheritedList returns the list of previous that continues as id. If the depth has changed, that is the list
-// of the stripe that starts at the same key, because its replicas already hold records of the new stripe.
-func findInheritedList(previous *epoch.Header, id epoch.ListID) epoch.ListInfo {
-	set := previous.SharedStripes
-	if !id.Stripe.IsShared {
-		set = previous.FindTopicStripes(id.Stripe.Topic)
-	}
-	start := id.Stripe.Index << (8 - id.Stripe.Depth)
-	if set == nil || start<<set.Depth != 0 {
-		return epoch.ListInfo{}
-	}
-	id.Stripe.Depth, id.Stripe.Index = set.Depth, set.FindStripe(merkle.Key{start})
-	return previous.GetListInfo(id)
 }
 
 // removeObsoleteLists follows the publication of a header.

@@ -181,9 +181,9 @@ func TestStripeDepthFollowsTheRecordCount(t *testing.T) {
 	small := listTestTopics(1, 7)[0]
 	c.demand.topics[small], c.demand.shards[epoch.GetRootShard(small)] = 1, shardDemand{providerCount: 100_000}
 	c.demand.shards[layout.Splits[0]] = shardDemand{providerCount: 250_000}
-	expectEqual(t, "default stripe count", len(c.planStripes(layout)), 2)
-	c.maxStripeDepth = epoch.MaxStripeDepth
-	expectEqual(t, "stripe count", len(c.planStripes(layout)), 2+4)
+	planned := c.planStripes(layout)
+	expectEqual(t, "lists of two shared stripes and the topic", len(planned), 2+1)
+	expectEqual(t, "stripe count of the topic", 1<<planned[2].Depth, 4)
 
 	for index, isInherited := range []bool{true, false} {
 		inherited := findInheritedList(c.GetLatestHeader(), epoch.ListID{Stripe: epoch.StripeID{IsShared: true, Depth: 1, Index: uint8(index)}})

@@ -25,6 +25,8 @@ type Draw struct {
 	Seed  [32]byte
 	// The terms of the steps after PreviousStep and up to Step end.
 	PreviousStep, Step uint64
+	// Depths is nil or has an element for each list, which then interleaves 2^depth stripes. A host serves only one of those.
+	Depths []uint8
 }
 
 // ComputeListLength returns the length of each list of a region with hostCount hosts. Half of them remain
@@ -33,9 +35,32 @@ func ComputeListLength(hostCount int) int {
 	return min(max(hostCount/2, min(hostCount, minListLength)), epoch.MaxListLength)
 }
 
-// hasTermEnded reports whether a step of d is congruent to -slot.
-func (d *Draw) hasTermEnded(slot int) bool {
-	return (d.Step+uint64(slot))/TermCount != (d.PreviousStep+uint64(slot))/TermCount
+// computeLength returns the length of a list that interleaves 2^depth stripes of equal length.
+func (d *Draw) computeLength(depth uint8) int {
+	length := max(ComputeListLength(len(d.Hosts)), min(len(d.Hosts)/2, epoch.MaxListLength<<depth, epoch.MaxReplicaPoolSize))
+	return length >> depth << depth
+}
+
+func (d *Draw) getDepth(listIndex int) uint8 {
+	if d.Depths == nil {
+		return 0
+	}
+	return d.Depths[listIndex]
+}
+
+// hasTermEnded reports whether a step of d ends the term of slot, in a list of depth. A step ends every TermCount-th term of each stripe.
+func (d *Draw) hasTermEnded(slot int, depth uint8) bool {
+	phase := uint64(slot>>depth + slot%(1<<depth))
+	return (d.Step+phase)/TermCount != (d.PreviousStep+phase)/TermCount
+}
+
+// SplitList returns the lists of the 2^depth stripes that interleaved holds, in the order of their first slots.
+func SplitList(interleaved epoch.AddressList, depth uint8) []epoch.AddressList {
+	lists := make([]epoch.AddressList, 1<<depth)
+	for slot, address := range interleaved {
+		lists[slot%len(lists)] = append(lists[slot%len(lists)], address)
+	}
+	return lists
 }
 
 // UpdateLists returns the list that follows each of previous, whose elements are nil for new lists. A host keeps
@@ -55,21 +80,22 @@ func (d *Draw) UpdateLists(previous []epoch.AddressList) []epoch.AddressList {
 		}
 	}
 	lists, isInFront := make([]epoch.AddressList, len(previous)), make(map[netip.AddrPort]bool)
-	length := ComputeListLength(len(d.Hosts))
-	frontLength := min(max(len(d.Hosts)/(2*max(len(lists), 1)), 1), length)
+	frontLength := max(len(d.Hosts)/(2*max(len(lists), 1)), 1)
 	for index := range lists {
+		length := d.computeLength(d.getDepth(index))
 		lists[index] = make(epoch.AddressList, length)
 		for slot, address := range previous[index][:min(len(previous[index]), length)] {
-			if isPresent[address] && !d.hasTermEnded(slot) {
+			if isPresent[address] && !d.hasTermEnded(slot, d.getDepth(index)) {
 				lists[index][slot] = address
 				isInFront[address] = isInFront[address] || slot < frontLength
 			}
 		}
 	}
 	for index, list := range lists {
-		d.fillSlots(list, frontLength, d.newPermutation("front", index), isInFront)
-		d.fillSlots(list, length, d.newPermutation("rest", index), nil)
-		for _, address := range list[:frontLength] {
+		front := list[:min(frontLength, len(list))]
+		d.fillSlots(list, len(front), d.newPermutation("front", index), isInFront)
+		d.fillSlots(list, len(list), d.newPermutation("rest", index), nil)
+		for _, address := range front {
 			isInFront[address] = true
 		}
 		// Only keys of a private network can share an address, and so leave a slot without a host.

@@ -25,6 +25,8 @@ type Genesis struct {
 	// ProtocolVersion is the version at which the network starts. 0 means MinProtocolVersion and is
 	// not encoded, so a genesis without the field keeps its network ID.
 	ProtocolVersion int `json:"protocol_version,omitempty"`
+	// StripeCapacity is the number of providers of one topic above which its stripes split. 0 means DefaultStripeCapacity and is not encoded.
+	StripeCapacity int `json:"stripe_capacity,omitempty"`
 	// Replacements leads to later authorities. It proves itself, and is not part of the network ID.
 	Replacements ReplacementChain `json:"replacements,omitempty" cbor:"-"`
 	// Retirements[i], if present, bounds the set that signed Replacements[i]. It is not part of the network ID.
@@ -55,6 +57,10 @@ func (g *Genesis) Finalize() error {
 	}
 	if g.ProtocolVersion != 0 && g.ProtocolVersion < MinProtocolVersion {
 		return fmt.Errorf("%w: genesis protocol_version=%d, expected at least %d", codec.ErrMalformed, g.ProtocolVersion, MinProtocolVersion)
+	}
+	if g.StripeCapacity < 0 || g.StripeCapacity > maxStripeCapacity || g.StripeCapacity > 0 && g.ProtocolVersion < Version4 {
+		return fmt.Errorf("%w: genesis stripe_capacity=%d, protocol_version=%d, expected 0, or up to %d with protocol version %d or later",
+			codec.ErrMalformed, g.StripeCapacity, g.ProtocolVersion, maxStripeCapacity, Version4)
 	}
 	if count := len(g.Authorities); count < 1 || count > MaxAuthorityCount {
 		return fmt.Errorf("%w: genesis has %d authorities, expected 1 to %d", codec.ErrMalformed, count, MaxAuthorityCount)

@@ -44,7 +44,7 @@ func TestStripeDepthHasHysteresis(t *testing.T) {
 		recordCount            int
 		currentDepth, expected uint8
 	}{{0, 0, 0}, {80_000, 0, 0}, {80_001, 0, 1}, {60_001, 1, 1}, {60_000, 1, 0}, {250_000, 0, 2}, {0, 4, 0}, {1 << 24, 0, epoch.MaxStripeDepth}} {
-		if depth := epoch.ComputeStripeDepth(test.recordCount, test.currentDepth); depth != test.expected {
+		if depth := epoch.ComputeStripeDepth(test.recordCount, epoch.DefaultStripeCapacity, test.currentDepth); depth != test.expected {
 			t.Errorf("depth=%d for %+v", depth, test)
 		}
 	}

@@ -11,10 +11,13 @@ import (
 )
 
 const (
-	// MaxStripeRecordCount is the number of records for which the directory sizes a stripe.
-	MaxStripeRecordCount = 80_000
+	// DefaultStripeCapacity is the number of records for which the directory sizes a stripe. A replica of that many takes 61 MB.
+	DefaultStripeCapacity = 80_000
+	maxStripeCapacity     = 1 << 20
 	// MaxStripeDepth allows 16 stripes per StripeSet.
 	MaxStripeDepth = 4
+	// Replicas hold the wider of two layouts for StripeSplitDuration after their stripes split, and for StripeMergeDuration before they merge. Both are in milliseconds.
+	StripeSplitDuration, StripeMergeDuration = 30 * second, 4 * minute
 )
 
 // StripeSet divides the records of one large topic by their position, or all small topics by their ID, into
@@ -24,21 +27,27 @@ type StripeSet struct {
 	// Topic is zero in Header.SharedStripes.
 	Topic record.TopicID
 	Depth uint8
+	// Widening is the number of levels by which the prefix that a topic's replicas hold is shorter than that of their stripe.
+	// It is not 0 only around a change of Depth, so that seekers with either depth find their records.
+	Widening uint8
 	// Lists is indexed by stripe, and then like Header.Regions.
 	Lists [][]ListInfo
 }
 
+// GetHeldDepth returns the length of the prefix whose records each replica holds.
+func (s *StripeSet) GetHeldDepth() uint8 { return s.Depth - min(s.Widening, s.Depth) }
+
 // FindStripe returns the index of the stripe that holds key, which is a position or, among shared stripes, a topic ID.
 func (s *StripeSet) FindStripe(key merkle.Key) uint8 { return key[0] >> (8 - s.Depth) }
 
-// ComputeStripeDepth returns the depth for recordCount records of a StripeSet that has currentDepth. Two stripes
-// merge only into one that is at most three quarters full, so a count near the limit does not alternate the depth.
-func ComputeStripeDepth(recordCount int, currentDepth uint8) uint8 {
+// ComputeStripeDepth returns the depth for recordCount records of a StripeSet that has currentDepth, and stripes of capacity records.
+// Two stripes merge only into one that is at most three quarters full, so a count near the limit does not alternate the depth.
+func ComputeStripeDepth(recordCount, capacity int, currentDepth uint8) uint8 {
 	depth := currentDepth
-	for depth < MaxStripeDepth && recordCount > MaxStripeRecordCount<<depth {
+	for depth < MaxStripeDepth && recordCount > capacity<<depth {
 		depth++
 	}
-	for depth > 0 && 4*recordCount <= 3*MaxStripeRecordCount<<(depth-1) {
+	for depth > 0 && 4*recordCount <= 3*capacity<<(depth-1) {
 		depth--
 	}
 	return depth

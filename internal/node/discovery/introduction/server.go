@@ -96,7 +96,7 @@ func (s *Server) handleRequest(ctx context.Context, _ netip.AddrPort, request *m
 		response.Servers, response.RoundTrips = append(response.Servers, server.address), append(response.RoundTrips, server.roundTrip)
 	}
 	for _, region := range found.regions {
-		for _, server := range resolver.SampleAddresses(region.servers, region.quota) {
+		for _, server := range region.drawServers(len(response.Servers)) {
 			response.Servers, response.RoundTrips = append(response.Servers, server), append(response.RoundTrips, region.roundTrip)
 		}
 	}

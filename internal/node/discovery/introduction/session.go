@@ -3,6 +3,7 @@ package introduction
 import (
 	"cmp"
 	"context"
+	"maps"
 	"math"
 	"net/netip"
 	"slices"
@@ -38,12 +39,23 @@ type Reply struct {
 	ReplicaCount, ShardCount        int
 	HasVersion4                     bool
 
-	timestamp  int64
-	receivedAt time.Time
+	// interleaved holds Servers in the authority's order, from which their stripes follow.
+	interleaved []netip.AddrPort
+	timestamp   int64
+	receivedAt  time.Time
 }
 
 // EstimateTime returns the authority's current time in Unix milliseconds. No result may depend on it.
 func (r *Reply) EstimateTime() int64 { return r.timestamp + time.Since(r.receivedAt).Milliseconds() }
+
+// MapStripes returns the stripe of each server of replies, for a topic whose stripes have depth. The result is not nil.
+func MapStripes(replies []*Reply, depth uint8) map[netip.AddrPort]epoch.StripePrefix {
+	stripes := map[netip.AddrPort]epoch.StripePrefix{}
+	for _, reply := range slices.Backward(replies) {
+		maps.Copy(stripes, resolver.MapStripes(reply.interleaved, depth))
+	}
+	return stripes
+}
 
 // newReply takes a response that has just arrived after roundTrip.
 func newReply(authority netip.AddrPort, response *message.Introduction, roundTrip time.Duration) *Reply {
@@ -51,7 +63,7 @@ func newReply(authority netip.AddrPort, response *message.Introduction, roundTri
 		Authority: authority, RoundTrip: roundTrip, Servers: resolver.FilterHints(authority, response.Servers, message.MaxIntroducedCount),
 		Generation: response.Generation, ReplicaCount: min(int(response.ReplicaCount), epoch.MaxReplicaPoolSize), ShardCount: int(response.ShardCount),
 		HasVersion4: response.HasVersion4, AllTopicsGeneration: response.AllTopicsGeneration, ChainDigest: response.ChainDigest,
-		timestamp: response.Time.Timestamp, receivedAt: time.Now(),
+		interleaved: response.Servers[:min(len(response.Servers), message.MaxIntroducedCount)], timestamp: response.Time.Timestamp, receivedAt: time.Now(),
 	}
 	// By the triangle inequality, a server is at least as far as its and the client's round trips to the authority differ.
 	minDistances := map[netip.AddrPort]time.Duration{}

@@ -142,9 +142,45 @@ func (s *Server) surveyRegion(ctx context.Context, topic record.TopicID, candida
 
 // regionListing holds the servers of one region from which each introduction draws quota.
 type regionListing struct {
-	servers   []netip.AddrPort
+	// servers holds those of each stripe, in the order of the stripes' first candidates.
+	servers   [][]netip.AddrPort
 	roundTrip uint8
 	quota     int
+}
+
+// drawServers returns up to l.quota distinct servers for the indexes from start of an interleaved list.
+func (l *regionListing) drawServers(start int) (drawn []netip.AddrPort) {
+	stripeCount := len(l.servers)
+	samples := make([][]netip.AddrPort, stripeCount)
+	for index := start; index < start+l.quota; index++ {
+		if index-start < stripeCount {
+			samples[index%stripeCount] = resolver.SampleAddresses(l.servers[index%stripeCount], (l.quota+stripeCount-1)/stripeCount)
+		}
+		if (index-start)/stripeCount == len(samples[index%stripeCount]) {
+			break
+		}
+		drawn = append(drawn, samples[index%stripeCount][(index-start)/stripeCount])
+	}
+	return drawn
+}
+
+// listStripeServers returns regionListing.servers: the running replicas of each stripe of region or, for lack of those, its active prefix.
+func (s *Server) listStripeServers(set *resolver.ReplicaSet, region int, surveyed regionSurvey) (servers [][]netip.AddrPort) {
+	isRunning := map[netip.AddrPort]bool{}
+	for _, replica := range surveyed.running {
+		isRunning[replica.address] = time.Since(replica.surveyedAt) < 2*surveyLifetime
+	}
+	candidates := set.GetCandidates(s.config.Resolver.Lists(), region, 0, max(surveyed.replicaCount, set.ReserveCount))
+	prefix := candidates[:min(len(candidates), max(surveyed.replicaCount, set.BaseCount))]
+	for index := range 1 << set.Depth {
+		stripe := epoch.GetCandidateStripe(index, set.Depth)
+		running := slices.DeleteFunc(slices.Clone(resolver.SelectStripe(candidates, stripe)), func(replica netip.AddrPort) bool { return !isRunning[replica] })
+		if len(running) == 0 {
+			running = resolver.SelectStripe(prefix, stripe)
+		}
+		servers = append(servers, running)
+	}
+	return servers
 }
 
 // listRegions returns the running replicas of each region of set or, for lack of those, its active prefix. A client starts with the
@@ -159,14 +195,7 @@ func (s *Server) listRegions(topic record.TopicID, set *resolver.ReplicaSet) (li
 			surveyed.roundTrip = set.Regions[region][ownIndex]
 		}
 		listing := regionListing{roundTrip: surveyed.roundTrip, quota: min(foreignQuota, message.MaxIntroducedCount/set.CountRegions())}
-		for _, replica := range surveyed.running {
-			if time.Since(replica.surveyedAt) < 2*surveyLifetime {
-				listing.servers = append(listing.servers, replica.address)
-			}
-		}
-		if len(listing.servers) == 0 {
-			listing.servers = set.GetCandidates(s.config.Resolver.Lists(), region, 0, max(surveyed.replicaCount, set.BaseCount))
-		}
+		listing.servers = s.listStripeServers(set, region, surveyed)
 		isNearer := func(other uint8) bool {
 			return other != 0 && int(other)+int(firstReplyMargin) < int(surveyed.roundTrip)
 		}

@@ -57,11 +57,13 @@ func FindRootCohort(header *epoch.Header, topic record.TopicID) int {
 // SampleReplicas returns referrals to the replicas of topic: at least minCount pool peers, and its base replicas.
 func SampleReplicas(header epoch.TopicReader, cohort *epoch.Cohort, topic record.TopicID, minCount int) ReplicaSample {
 	replicas := ListReplicas(cohort, topic, max(minCount, CountBaseReplicas(header, cohort, topic)))
-	return ReplicaSample{SampleAddresses(replicas, message.MaxReferralCount), len(replicas)}
+	return ReplicaSample{Addresses: SampleAddresses(replicas, message.MaxReferralCount), Count: len(replicas)}
 }
 
 // ReplicaSample holds random Addresses of the Count replicas of one topic.
 type ReplicaSample struct {
 	Addresses []netip.AddrPort
 	Count     int
+	// Stripes holds the stripe of each address. It is nil if they hold the whole topic.
+	Stripes map[netip.AddrPort]epoch.StripePrefix
 }

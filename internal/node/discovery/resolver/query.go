@@ -141,7 +141,9 @@ func (r *Resolver) handleResponse(q *query, from netip.AddrPort, response *messa
 	}
 	q.answerCount++
 	q.hints = slices.Concat(FilterHints(from, response.Holders, hintCount), q.hints, FilterHints(from, response.Peers, hintCount))
-	q.replicas = ParseReplicas(from, &response.Referrals)
+	if q.request.Topic != nil {
+		q.replicas = r.ParseReplicas(from, *q.request.Topic, &response.Referrals)
+	}
 	if q.isSatisfied() || q.answerCount == q.sufficientAnswerCount {
 		return nil
 	}

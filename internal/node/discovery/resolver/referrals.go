@@ -99,11 +99,6 @@ func (r *Resolver) isReferralObsolete(id epoch.CohortID) bool {
 	return r.findListing(math.MaxInt64, func(v *epoch.HeaderView) bool { return v.HasCohort(id) }) == nil || r.HasEnded(id, r.now()-retention)
 }
 
-// ParseReplicas returns the replicas that sender reported.
-func ParseReplicas(sender netip.AddrPort, referrals *message.Referrals) ReplicaSample {
-	return ReplicaSample{FilterHints(sender, referrals.Replicas, message.MaxReferralCount), min(int(referrals.ReplicaCount), epoch.MaxReplicaPoolSize)}
-}
-
 // SampleKnownMembers returns up to count members of the cohort with id in random order, from its cached
 // descriptor or else from referrals.
 func (r *Resolver) SampleKnownMembers(id epoch.CohortID, count int) []netip.AddrPort {

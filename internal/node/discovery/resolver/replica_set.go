@@ -8,8 +8,9 @@ import (
 	"net/netip"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"example.com/cohortnet/internal/format/epoch"
-	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/node/discovery/replicalist"
 )
@@ -23,16 +24,20 @@ const (
 	minTotalBaseCount = 4 * replicasPerShard
 )
 
-// ReplicaSet is the order in which the hosts of each region become replicas of one stripe. A candidate's
-// index counts within its region, like every number of replicas. It is immutable. See spec/replicas.md.
+// ReplicaSet is the order in which the hosts of each region become replicas of one topic or shared stripe. It interleaves the lists
+// of a topic's stripes. A candidate's index counts within its region, like every number of replicas. It is immutable. See spec/replicas.md.
 type ReplicaSet struct {
+	// Stripe is a shared one, or else spans the whole topic. Its 2^Depth parts each have a list in every region.
 	Stripe epoch.StripeID
-	// Lists is indexed like Regions.
+	Depth  uint8
+	// Lists is indexed like Regions. Each element has the number of candidates, and the root of the first part's list.
 	Lists   []epoch.ListInfo
 	Regions []epoch.Region
 	// BaseCount replicas of each region follow without load, and ReserveCount at a low load.
 	BaseCount, ReserveCount int
 
+	// parts holds the lists of each part by region, in the order of their first candidates.
+	parts [][]epoch.ListInfo
 	// offset selects the first slot in each list.
 	offset uint16
 }
@@ -41,21 +46,50 @@ type ReplicaSet struct {
 // are empty, or if header is a view that lacks them. The first snapshot of the topic then brings their proof.
 func NewReplicaSet(header epoch.TopicReader, stripe epoch.StripeID) *ReplicaSet {
 	lists, isKnown := header.FindStripeLists(stripe)
-	set := &ReplicaSet{Stripe: stripe, Lists: lists, Regions: header.GetRegions()}
+	set := &ReplicaSet{Stripe: stripe, Lists: lists, Regions: header.GetRegions(), parts: [][]epoch.ListInfo{lists}}
 	if !isKnown || set.CountRegions() == 0 || len(set.Lists) > len(set.Regions) {
 		return nil
 	}
 	return set
 }
 
-// FindReplicaSet returns the candidates of topic's first stripe, or nil if header has no lists for it. An unsplit topic
+// newStripedSet is NewReplicaSet for all stripes of topic, which have depth.
+func newStripedSet(header epoch.TopicReader, topic record.TopicID, depth uint8) *ReplicaSet {
+	set := &ReplicaSet{Stripe: epoch.StripeID{Topic: topic}, Depth: depth, Regions: header.GetRegions()}
+	for part := range 1 << depth {
+		lists, _ := header.FindStripeLists(set.getListID(part, 0).Stripe)
+		if part == 0 {
+			set.Lists = slices.Clone(lists)
+		}
+		if len(lists) != len(set.Lists) || len(lists) > len(set.Regions) {
+			return nil
+		}
+		for region, info := range lists {
+			if length := info.Length<<depth + part; part == 0 || length < set.Lists[region].Length {
+				set.Lists[region].Length = length
+			}
+		}
+		set.parts = append(set.parts, lists)
+	}
+	if set.CountRegions() == 0 {
+		return nil
+	}
+	return set
+}
+
+// FindReplicaSet returns the candidates of topic, or nil if header has no lists for it. An unsplit topic
 // starts at its own slot of the shared lists, so that hot ones use different hosts.
 func FindReplicaSet(header epoch.TopicReader, topic record.TopicID) *ReplicaSet {
 	stripes := header.ListStripes(topic)
 	if len(stripes) == 0 {
 		return nil
 	}
-	set := NewReplicaSet(header, stripes[0])
+	var set *ReplicaSet
+	if len(stripes) == 1 {
+		set = NewReplicaSet(header, stripes[0])
+	} else {
+		set = newStripedSet(header, topic, stripes[0].Depth)
+	}
 	switch {
 	case set == nil:
 	case set.Stripe.IsShared:
@@ -66,6 +100,10 @@ func FindReplicaSet(header epoch.TopicReader, topic record.TopicID) *ReplicaSet 
 		totalCount = min(totalCount, (cmp.Or(header.GetParameters().ReplicaPoolSize, epoch.MaxReplicaPoolSize)+1)/2)
 		set.ReserveCount = min((totalCount+regionCount-1)/regionCount, (set.GetMaxLength()+1)/2)
 		set.BaseCount = min(set.ReserveCount, max(MaxBaseCount, minTotalBaseCount/regionCount))
+		if set.Depth > 0 {
+			set.BaseCount = max(set.BaseCount, min(minBaseCount<<set.Depth, max(set.GetMaxLength()/2, 1<<set.Depth)))
+			set.ReserveCount = max(set.ReserveCount, set.BaseCount)
+		}
 	}
 	return set
 }
@@ -120,11 +158,21 @@ func estimateDistance(from, to epoch.Region) int {
 	return distance
 }
 
-func (s *ReplicaSet) getListID(region int) epoch.ListID {
-	return epoch.ListID{Stripe: s.Stripe, Region: uint8(region)}
+func (s *ReplicaSet) getListID(part, region int) epoch.ListID {
+	id := epoch.ListID{Stripe: s.Stripe, Region: uint8(region)}
+	if s.Depth > 0 {
+		id.Stripe.Depth, id.Stripe.Index = s.Depth, epoch.GetCandidateStripe(part, s.Depth).Index
+	}
+	return id
 }
 
-// getSlot returns the slot of the candidate at index. The first slot moves only when the list's length crosses a power of two.
+// locateCandidate returns the part whose list has the candidate at index, and its slot in that list.
+func (s *ReplicaSet) locateCandidate(region, index int) (part, slot int) {
+	slot = s.getSlot(region, index)
+	return slot % len(s.parts), slot >> s.Depth
+}
+
+// getSlot returns the slot of the candidate at index in the interleaved lists. The first slot moves only when the list's length crosses a power of two.
 func (s *ReplicaSet) getSlot(region, index int) int {
 	length := s.Lists[region].Length
 	return (int(s.offset)<<bits.Len(uint(length))>>17 + index) % length
@@ -133,9 +181,11 @@ func (s *ReplicaSet) getSlot(region, index int) int {
 // FindCandidate returns the region and the index that slots give their host, or -1 for both.
 func (s *ReplicaSet) FindCandidate(slots []replicalist.Slot) (region, index int) {
 	for _, slot := range slots {
-		if region = int(slot.List.Region); slot.List.Stripe == s.Stripe && s.HasRegion(region) {
-			length := s.Lists[region].Length
-			return region, (slot.Index - s.getSlot(region, 0) + length) % length
+		for part := range s.parts {
+			if region = int(slot.List.Region); slot.List == s.getListID(part, region) && s.HasRegion(region) && slot.Index<<s.Depth+part < s.Lists[region].Length {
+				length := s.Lists[region].Length
+				return region, (slot.Index<<s.Depth + part - s.getSlot(region, 0) + length) % length
+			}
 		}
 	}
 	return -1, -1
@@ -143,35 +193,46 @@ func (s *ReplicaSet) FindCandidate(slots []replicalist.Slot) (region, index int)
 
 // GetCandidates returns those of region from index start up to end. It ends early with the list or at a page that cache lacks.
 func (s *ReplicaSet) GetCandidates(cache *replicalist.Cache, region, start, end int) (addresses []netip.AddrPort) {
-	for end = min(end, s.Lists[region].Length); start+len(addresses) < end; {
-		slot := s.getSlot(region, start+len(addresses))
-		page := cache.GetPage(s.getListID(region), s.Lists[region], slot/epoch.ListPageLength)
-		if page == nil {
+	var pages [1 << epoch.MaxStripeDepth]*epoch.ListPage
+	for index := start; index < min(end, s.Lists[region].Length); index++ {
+		part, slot := s.locateCandidate(region, index)
+		if pages[part] == nil || int(pages[part].Index) != slot/epoch.ListPageLength {
+			pages[part] = cache.GetPage(s.getListID(part, region), s.parts[part][region], slot/epoch.ListPageLength)
+		}
+		if pages[part] == nil {
 			break
 		}
-		remaining := page.Addresses[slot%epoch.ListPageLength:]
-		addresses = append(addresses, remaining[:min(len(remaining), end-start-len(addresses))]...)
+		addresses = append(addresses, pages[part].Addresses[slot%epoch.ListPageLength])
 	}
 	return addresses
 }
 
 // FetchCandidates is GetCandidates after a download of the missing pages, from holders if possible.
 func (s *ReplicaSet) FetchCandidates(ctx context.Context, cache *replicalist.Cache, region, start, end int, holders ...netip.AddrPort) ([]netip.AddrPort, error) {
-	var pageMask uint64
+	pageMasks := make([]uint64, len(s.parts))
 	for index := start; index < min(end, s.Lists[region].Length); index++ {
-		pageMask |= 1 << (s.getSlot(region, index) / epoch.ListPageLength)
+		part, slot := s.locateCandidate(region, index)
+		pageMasks[part] |= 1 << (slot / epoch.ListPageLength)
 	}
-	err := cache.FetchPages(ctx, s.getListID(region), s.Lists[region], pageMask, holders...)
+	var downloads errgroup.Group
+	for part, pageMask := range pageMasks {
+		downloads.Go(func() error {
+			return cache.FetchPages(ctx, s.getListID(part, region), s.parts[part][region], pageMask, holders...)
+		})
+	}
+	err := downloads.Wait()
 	return s.GetCandidates(cache, region, start, end), err
 }
 
-// SampleAllRegions returns equally many cached candidates of each region, from its base replicas or its first minCount candidates.
+// SampleAllRegions returns equally many cached candidates of each region, from its base replicas or its first minCount candidates. They are interleaved.
 func (s *ReplicaSet) SampleAllRegions(cache *replicalist.Cache, minCount int) ReplicaSample {
 	sample, regionCount := ReplicaSample{Count: min(max(minCount, s.BaseCount), s.GetMaxLength())}, s.CountRegions()
+	lengthPerRegion := (CountReferrals(s.Depth)>>s.Depth + regionCount - 1) / regionCount << s.Depth
 	for _, region := range s.ListRegions(-1) {
-		sample.Addresses = append(sample.Addresses, SampleAddresses(s.GetCandidates(cache, region, 0, sample.Count), (message.MaxReferralCount+regionCount-1)/regionCount)...)
+		referrals := SampleReferrals(s.GetCandidates(cache, region, 0, sample.Count), 1, s.Depth)
+		sample.Addresses = append(sample.Addresses, referrals[:min(len(referrals)>>s.Depth<<s.Depth, lengthPerRegion)]...)
 	}
-	if sample.Addresses = SampleAddresses(sample.Addresses, message.MaxReferralCount); len(sample.Addresses) == 0 {
+	if sample.Addresses = SampleReferrals(sample.Addresses, 1, s.Depth); len(sample.Addresses) == 0 {
 		return ReplicaSample{}
 	}
 	return sample

@@ -50,15 +50,26 @@ func (s *pinSearch) attachTally(r *route) *route {
 
 // requestMissingBallots asks the best replicas unless offered is confirmed. Probes may have found better ones than were asked.
 func (s *pinSearch) requestMissingBallots(r *route, offered *Pin) {
-	if votes := s.tally.countVotes(offered.VersionID); votes.getMargin() < minMargin {
+	if r.stripeDepth > 0 {
+		s.requestStripeBallots(r, false)
+	} else if votes := s.tally.countVotes(offered.VersionID); votes.getMargin() < minMargin {
 		s.requestBallots(r, ballotCount, false)
 	}
 }
 
 // requestBallots asks those of the count best replicas of r that have not been asked. With isExtra, it skips the others instead.
 func (s *pinSearch) requestBallots(r *route, count int, isExtra bool) {
+	if r.stripeDepth > 0 {
+		s.requestStripeBallots(r, isExtra)
+	} else {
+		s.sendBallotRequests(r, s.selectVoters(r, count, isExtra))
+	}
+}
+
+// selectVoters returns the servers that requestBallots asks, and makes s.tally expect their answers.
+func (s *pinSearch) selectVoters(r *route, count int, isExtra bool) (asked []netip.AddrPort) {
 	c, tier := s.client, newRankedTier(r.hints.listReplicas(), 0)
-	var selected, asked []netip.AddrPort
+	var selected []netip.AddrPort
 	for len(selected) < count {
 		server, found := c.engine.SelectPeer(tier, func(server netip.AddrPort) bool {
 			return slices.Contains(selected, server) || isExtra && s.tally.hasAsked(server)
@@ -71,9 +82,14 @@ func (s *pinSearch) requestBallots(r *route, count int, isExtra bool) {
 			s.tally.expectAnswer(server, c.engine.EstimateReplyTime(server))
 		}
 	}
+	return asked
+}
+
+func (s *pinSearch) sendBallotRequests(r *route, asked []netip.AddrPort) {
 	if len(asked) == 0 {
 		return
 	}
+	c := s.client
 	c.tasks.startTask(probeTimeout, func(ctx context.Context) {
 		if r.tally != nil {
 			c.prober.sendWave(ctx, r, asked, func() {})
@@ -220,19 +236,19 @@ func (s *pinSearch) selectBestConfirmed() (best *Pin) {
 	return best
 }
 
-// penalizeOutvoted follows the delivery of pin's records by server. Only a holder's delivery shows that the outvoted
+// penalizeOutvoted follows the delivery of pin's records in r.stripe by server. Only a holder's delivery shows that the outvoted
 // servers lag or lie, because liars can be a majority of the ballots.
-func (c *Client) penalizeOutvoted(pin *Pin, server netip.AddrPort) {
+func (c *Client) penalizeOutvoted(r *route, pin *Pin, server netip.AddrPort) {
 	if slices.Contains(pin.holders, server) {
-		for _, outvoted := range pin.outvoted {
+		for _, outvoted := range r.hints.stripes.selectServers(pin.outvoted, r.stripe) {
 			c.engine.RecordFailure(outvoted, rpc.ErrUnavailable)
 		}
 	}
 }
 
-// penalizeHolders follows a sweep that obtained pin's records. The engine takes the failure of all holders for an outage, and penalizes none.
-func (c *Client) penalizeHolders(pin *Pin) {
-	for _, holder := range pin.holders {
+// penalizeHolders follows a sweep that obtained pin's records in r.stripe. The engine takes the failure of all holders for an outage, and penalizes none.
+func (c *Client) penalizeHolders(r *route, pin *Pin) {
+	for _, holder := range r.hints.stripes.selectServers(pin.holders, r.stripe) {
 		c.engine.RecordFailure(holder, transport.ErrTimeout)
 	}
 }

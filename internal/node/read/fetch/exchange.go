@@ -191,8 +191,8 @@ func (c *Client) locateMoreReplicas(ctx context.Context, r *route) *route {
 		defer cancel()
 		var cohort *epoch.Cohort
 		if r.replicaSet != nil {
-			if drawn := c.DrawNearReplicas(resolveCtx, r.replicaSet, replicaCount, r.holders); len(drawn) > 0 {
-				replicas, err = resolver.ReplicaSample{Addresses: drawn, Count: replicaCount}, nil
+			if drawn := c.drawStripedReplicas(resolveCtx, r.replicaSet, replicaCount, r.holders); len(drawn.Addresses) > 0 {
+				replicas, err = drawn, nil
 			}
 		} else if cohort, err = c.config.Resolver.GetCohortByID(resolveCtx, r.cohort); err == nil {
 			replicas = resolver.SampleReplicas(r.header, cohort, r.topic, replicaCount)
@@ -204,7 +204,7 @@ func (c *Client) locateMoreReplicas(ctx context.Context, r *route) *route {
 	if c.hints.setReplicas(r.topic, replicas); len(replicas.Addresses) == 0 {
 		c.hints.topics.Remove(r.topic)
 	}
-	return c.planRouteUnder(r.header, r.topic)
+	return c.planRouteUnder(r.header, r.topic).selectStripe(r.stripe)
 }
 
 // askMembers repeats the request among the members that certified e.pin.Shards[shard] until one
@@ -243,9 +243,9 @@ func (e exchange[Response]) askCohort(ctx context.Context, id epoch.CohortID, is
 	return nil
 }
 
-// askAnyServer tries the holders of the whole topic and then the members that certified the shard.
+// askAnyServer tries the holders of the shard and then the members that certified it.
 func (e exchange[Response]) askAnyServer(ctx context.Context, shard int) error {
-	r := e.client.planRouteUnder(e.pin.Header, e.pin.Topic)
+	r := e.client.planShardRoute(e.pin, shard)
 	if e.isSpread {
 		r.holders = e.client.listAllHolders(r)
 	}

@@ -19,7 +19,7 @@ const (
 	// replicaSampleLifetime is the age from which a client asks for a new sample of replicas. After twice
 	// that it assumes that the replicas of an unsplit topic have stopped.
 	replicaSampleLifetime = time.Minute
-	// maxRetainedCount replicas outlast their sample, so that a client keeps its near servers.
+	// maxRetainedCount replicas of each stripe outlast their sample, so that a client keeps its near servers.
 	maxRetainedCount = 8
 	// After maxResampleCount lookups in a row have asked for nearer servers, there probably are none.
 	maxResampleCount = 2
@@ -36,6 +36,7 @@ type topicHints struct {
 	// proven holds replicas that an authority has named or, at provenAt, a page of the client's choice.
 	proven                  []netip.AddrPort
 	provenAt, drawStartedAt time.Time
+	stripes                 stripeTable
 	// pinCount is the number of lookups that have pinned a snapshot.
 	pinCount int
 	// isIdle is message.Capacity.IsIdle of the last server that supplied a snapshot.
@@ -69,25 +70,25 @@ func (t hintTable) setReplicas(topic record.TopicID, sample resolver.ReplicaSamp
 		return
 	}
 	hints := t.getHints(topic)
-	hints.retained = t.selectRetained(hints.listReplicas())
+	hints.retained = hints.stripes.selectFirst(t.sortMeasured(hints.listReplicas()), maxRetainedCount)
 	if hints.replicas.Count > 0 && 4*sample.Count > 5*hints.replicas.Count {
 		hints.grownAt = time.Now()
 	}
-	hints.replicas, hints.sampledAt = sample, time.Now()
+	hints.replicas, hints.sampledAt = resolver.ReplicaSample{Addresses: sample.Addresses, Count: sample.Count}, time.Now()
+	hints.addStripes(sample.Stripes)
 	t.topics.Add(topic, hints)
 }
 
-// selectRetained returns the proven and the nearest of replicas. They may all be busy during an outage,
+// sortMeasured returns the measured ones of replicas, from the proven and the nearest. They may all be busy during an outage,
 // but probing for others would prolong it.
-func (t hintTable) selectRetained(replicas []netip.AddrPort) []netip.AddrPort {
+func (t hintTable) sortMeasured(replicas []netip.AddrPort) []netip.AddrPort {
 	roundTrips := map[netip.AddrPort]time.Duration{}
 	for _, address := range replicas {
 		if state := t.engine.GetPeer(address); state.RoundTrip > 0 && (!state.HasFailed || state.SuccessCount > 0) {
 			roundTrips[address] = (state.RoundTrip + typicalSampleLength*state.ByteTime) / time.Duration(1+state.SuccessCount)
 		}
 	}
-	nearest := slices.SortedFunc(maps.Keys(roundTrips), func(a, b netip.AddrPort) int { return cmp.Compare(roundTrips[a], roundTrips[b]) })
-	return nearest[:min(len(nearest), maxRetainedCount)]
+	return slices.SortedFunc(maps.Keys(roundTrips), func(a, b netip.AddrPort) int { return cmp.Compare(roundTrips[a], roundTrips[b]) })
 }
 
 // recordPin takes the hints of an accepted response, and whether its lookup lacked near servers.

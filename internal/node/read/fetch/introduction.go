@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/netip"
 	"slices"
 	"sync"
@@ -309,12 +310,12 @@ func (f *firstSearch) storeServers() {
 		}
 	}
 	c.config.Resolver.AddIntroducedMembers(r.cohort, introduction.ListServers(members))
-	sample := resolver.ReplicaSample{Addresses: introduction.ListServers(replicas)}
+	sample := resolver.ReplicaSample{Addresses: introduction.ListServers(replicas), Stripes: introduction.MapStripes(replicas, r.stripeDepth)}
 	if len(sample.Addresses) > 0 {
 		sample.Count = replicaCount
 	}
 	if f.response != nil {
-		reported := resolver.ParseReplicas(f.server, &f.response.Referrals)
+		reported := c.config.Resolver.ParseReplicas(f.server, f.topic, &f.response.Referrals)
 		if r.replicaSet != nil && len(reported.Addresses) > 0 && len(replicas) > 0 {
 			// Reports must reach a uniform sample of one region's replicas, so the introduced ones are kept apart.
 			var nearest []netip.AddrPort
@@ -322,11 +323,12 @@ func (f *firstSearch) storeServers() {
 				nearest = appendDistinct(nearest, listLikelyNearest(reply))
 			}
 			c.hints.setReplicas(f.topic, reported)
-			c.hints.setProven(f.topic, nearest, time.Time{})
+			c.hints.setProven(f.topic, resolver.ReplicaSample{Addresses: nearest, Stripes: sample.Stripes}, time.Time{})
 			return
 		}
 		isIntroduced := func(replica netip.AddrPort) bool { return slices.Contains(sample.Addresses, replica) }
-		sample = resolver.ReplicaSample{Addresses: append(sample.Addresses, slices.DeleteFunc(reported.Addresses, isIntroduced)...), Count: max(sample.Count, reported.Count)}
+		sample.Addresses, sample.Count = append(sample.Addresses, slices.DeleteFunc(reported.Addresses, isIntroduced)...), max(sample.Count, reported.Count)
+		maps.Copy(sample.Stripes, reported.Stripes)
 	}
 	c.hints.setReplicas(f.topic, sample)
 }

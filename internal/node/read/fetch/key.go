@@ -25,7 +25,7 @@ func (c *Client) FetchKey(ctx context.Context, pin *Pin, shard int, position mer
 	if pin.Shards[shard].Root == (merkle.Hash{}) {
 		return KeyResult{}, nil
 	}
-	r := c.planRouteUnder(pin.Header, pin.Topic)
+	r := c.planShardRoute(pin, shard)
 	if c.newKeyExchange(pin, shard, position, &result).askHoldersFirst(ctx, r) == nil {
 		return result, nil
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -88,7 +89,7 @@ func (c *Client) startResample(r *route, server netip.AddrPort) {
 		query := c.buildPoll(c.verifier, r.topic, r.cohort, nil)
 		query.NeedsReplicas, query.ReplicaCount = true, uint16(r.hints.replicas.Count)
 		if response, err := callServer(ctx, c, rpc.Pin, server, query); err == nil {
-			c.hints.setReplicas(r.topic, resolver.ParseReplicas(server, &response.Referrals))
+			c.hints.setReplicas(r.topic, c.config.Resolver.ParseReplicas(server, r.topic, &response.Referrals))
 			c.prober.startWaves(c.planRoute(r.topic), message.MaxReferralCount, func() {})
 		}
 	})
@@ -145,13 +146,21 @@ func (p *prober) findNearServers(ctx context.Context, r *route) (isStarted bool)
 	if !p.isUseful() {
 		return false
 	}
+	for _, stripeRoute := range r.listStripeRoutes() {
+		isStarted = p.findNearStripeServers(ctx, stripeRoute, r.stripeDepth == 0) || isStarted
+	}
+	return isStarted
+}
+
+// findNearStripeServers is findNearServers for one stripe. Without mayWait it returns at once, because a snapshot can come from any stripe.
+func (p *prober) findNearStripeServers(ctx context.Context, r *route, mayWait bool) (isStarted bool) {
 	nearCount, _ := p.classifyServers(r)
 	if r.countMissingNear(nearCount) == 0 {
 		return false
 	}
 	ctx, stopWaiting := context.WithTimeout(ctx, computeProbeWait(p.client.Engine().GetPaths()))
 	defer stopWaiting()
-	if isStarted = p.startWaves(r, message.MaxReferralCount, stopWaiting); isStarted && nearCount == 0 {
+	if isStarted = p.startWaves(r, message.MaxReferralCount, stopWaiting); isStarted && nearCount == 0 && mayWait {
 		<-ctx.Done()
 	}
 	return isStarted
@@ -178,8 +187,10 @@ func (p *prober) needsCandidates(r *route) bool {
 	if !p.isUseful() {
 		return false
 	}
-	nearCount, unmeasured := p.classifyServers(r)
-	return r.countMissingNear(nearCount) > 0 && len(unmeasured) == 0
+	return slices.ContainsFunc(r.listStripeRoutes(), func(r *route) bool {
+		nearCount, unmeasured := p.classifyServers(r)
+		return r.countMissingNear(nearCount) > 0 && len(unmeasured) == 0
+	})
 }
 
 // classifyServers ignores the servers whose last response failed. In the lookup that learns of new replicas, a busy one does not count as near.

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/node/discovery/resolver"
@@ -48,26 +47,29 @@ func (c *Client) startDraw(r *route, server netip.AddrPort) {
 			return
 		}
 		replicaCount := max(r.hints.replicas.Count, r.replicaSet.BaseCount)
-		drawn := c.DrawNearReplicas(ctx, r.replicaSet, replicaCount, slices.Insert(c.listPageHolders(r), 0, server))
-		if len(drawn) == 0 {
+		drawn := c.drawStripedReplicas(ctx, r.replicaSet, replicaCount, slices.Insert(c.listPageHolders(r), 0, server))
+		if len(drawn.Addresses) == 0 {
 			return
 		}
-		c.hints.setReplicas(r.topic, resolver.ReplicaSample{Addresses: drawn[:min(len(drawn), message.MaxReferralCount)], Count: replicaCount})
+		c.hints.setReplicas(r.topic, drawn)
 		c.hints.setProven(r.topic, drawn, time.Now())
-		c.prober.measureServers(ctx, r.topic, drawn[:min(len(drawn), max(provenProbeCount, 2*(targetNearCount-c.countRegionalServers(r))))])
+		probeCount := max(provenProbeCount, 2*(targetNearCount-c.countRegionalServers(r)))
+		c.prober.measureServers(ctx, r.topic, stripeTable(drawn.Stripes).selectFirst(drawn.Addresses, probeCount))
 	})
 }
 
 func (c *Client) hasNearServers(r *route) bool {
-	nearCount, _ := c.prober.classifyServers(r)
-	return nearCount > minNearCount
+	return !slices.ContainsFunc(r.listStripeRoutes(), func(r *route) bool {
+		nearCount, _ := c.prober.classifyServers(r)
+		return nearCount <= minNearCount
+	})
 }
 
-// countRegionalServers returns the number of servers of r that are probably in the client's region. Unlike
+// countRegionalServers returns the number of servers per stripe of r that are probably in the client's region. Unlike
 // prober.classifyServers, it does not take the servers of one distant region for near because no other has answered.
 func (c *Client) countRegionalServers(r *route) int {
 	nearCount, _ := c.prober.classifyServersWithin(r, computeRegionLimit(c.engine.GetPaths()))
-	return nearCount
+	return nearCount >> r.stripeDepth
 }
 
 // needsRegion reports whether the servers of r are in other regions than the client, and a measurement of the regions is due.
@@ -75,10 +77,11 @@ func (c *Client) needsRegion(r *route) bool {
 	return r.replicaSet.CountRegions() > 1 && !time.Now().Before(c.getLocation().expiresAt) && c.countRegionalServers(r) <= minNearCount
 }
 
-// setProven keeps the first of replicas, which no server has chosen, through later referrals.
-func (t hintTable) setProven(topic record.TopicID, replicas []netip.AddrPort, provenAt time.Time) {
+// setProven keeps the first of replicas in each stripe, which no server has chosen, through later referrals.
+func (t hintTable) setProven(topic record.TopicID, replicas resolver.ReplicaSample, provenAt time.Time) {
 	hints := t.getHints(topic)
-	hints.proven, hints.provenAt = replicas[:min(len(replicas), provenCount)], provenAt
+	hints.proven, hints.provenAt = stripeTable(replicas.Stripes).selectFirst(replicas.Addresses, provenCount), provenAt
+	hints.addStripes(replicas.Stripes)
 	t.topics.Add(topic, hints)
 }
 
@@ -88,7 +91,7 @@ func (c *Client) rankRegions(r *route) []int {
 	regions := r.replicaSet.ListRegions(c.guessRegion(r.replicaSet))
 	failureCounts := make([]int, len(r.replicaSet.Lists))
 	for rank, region := range regions {
-		servers := r.replicaSet.GetCandidates(c.config.Resolver.Lists(), region, 0, r.replicaSet.BaseCount)
+		servers := c.getCachedCandidates(r, region, r.replicaSet.BaseCount)
 		if rank == 0 {
 			servers = appendDistinct(servers, r.holders)
 		}
@@ -108,10 +111,15 @@ func (c *Client) rankRegions(r *route) []int {
 // are in the order of rankRegions, and each region's candidates in random order.
 func (c *Client) listCachedCandidates(r *route, count int) (candidates []netip.AddrPort) {
 	for _, region := range c.rankRegions(r) {
-		cached := r.replicaSet.GetCandidates(c.config.Resolver.Lists(), region, 0, count)
+		cached := c.getCachedCandidates(r, region, count)
 		candidates = append(candidates, resolver.SampleAddresses(cached, len(cached))...)
 	}
 	return candidates
+}
+
+// getCachedCandidates returns those of the first count candidates of region that serve r.stripe, as far as their pages are cached.
+func (c *Client) getCachedCandidates(r *route, region, count int) []netip.AddrPort {
+	return resolver.SelectStripe(r.replicaSet.GetCandidates(c.config.Resolver.Lists(), region, 0, count), r.stripe.Truncate(r.replicaSet.Depth))
 }
 
 // fetchBaseReplicas caches the base replicas of the first region of rankRegions, and of as many next ones as an honest replica takes.
@@ -121,7 +129,7 @@ func (c *Client) fetchBaseReplicas(ctx context.Context, r *route) {
 	for _, region := range c.rankRegions(r) {
 		if count < minCount && ctx.Err() == nil {
 			replicas, _ := r.replicaSet.FetchCandidates(ctx, c.config.Resolver.Lists(), region, 0, r.replicaSet.BaseCount, c.listPageHolders(r)...) // The next region follows.
-			count += len(replicas)
+			count += len(replicas) >> r.replicaSet.Depth
 		}
 	}
 }

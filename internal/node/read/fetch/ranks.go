@@ -49,20 +49,29 @@ type RankResult struct {
 }
 
 // FetchRanks returns results that together cover exactly the ranks of selections, which must be in position order.
-// It asks servers that hold the whole topic first, and then the members of each shard until ctx ends.
+// It asks the holders of each stripe first, and then the members of each shard until ctx ends.
 func (c *Client) FetchRanks(ctx context.Context, pin *Pin, selections []Selection) []RankResult {
 	ctx, span := trace.Start(ctx, trace.FetchWait)
 	defer span.End()
-	batches := splitBatches(selections)
+	r := c.planRouteUnder(pin.Header, pin.Topic)
+	var batches [][]RankResult
+	var stripeStarts []int
+	for _, run := range splitByStripe(r, pin, selections, func(selection Selection) int { return selection.Shard }) {
+		stripeStarts, batches = append(stripeStarts, len(batches)), append(batches, splitBatches(run)...)
+	}
 	if len(batches) == 1 {
-		c.fetchBatch(ctx, pin, batches[0], false)
+		c.fetchBatch(ctx, r, pin, batches[0], false)
 		return batches[0]
 	}
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentBatches)
 	for index, batch := range batches {
 		group.Go(func() error {
-			c.fetchBatch(ctx, pin, batch, index > 0)
+			if index < maxConcurrentBatches {
+				c.fetchBatch(ctx, r, pin, batch, !slices.Contains(stripeStarts, index))
+			} else { // Earlier batches may have found other holders.
+				c.fetchBatch(ctx, c.planRouteUnder(pin.Header, pin.Topic), pin, batch, true)
+			}
 			return nil
 		})
 	}
@@ -86,17 +95,18 @@ func splitBatches(selections []Selection) (batches [][]RankResult) {
 	return batches
 }
 
-// fetchBatch completes each element of batch. isSpread is as in exchange.
-func (c *Client) fetchBatch(ctx context.Context, pin *Pin, batch []RankResult, isSpread bool) {
-	r := c.planRouteUnder(pin.Header, pin.Topic)
+// fetchBatch completes each element of batch, which lies in one stripe of topicRoute. isSpread is as in exchange.
+func (c *Client) fetchBatch(ctx context.Context, topicRoute *route, pin *Pin, batch []RankResult, isSpread bool) {
+	r := topicRoute.selectShard(pin, batch[0].Shard)
 	// A member follows each preferred replica, so a proof that came only with the second call would reach no replica.
 	e := c.newRankExchange(pin, batch, pin.Proof, r.prefersReplicas())
 	e.isSpread = isSpread
-	e.onDelivery = func(server netip.AddrPort) { c.penalizeOutvoted(pin, server) }
-	if !isSpread && c.isRaceWorthwhile(r, e.policy.ResponseLength) {
+	e.onDelivery = func(server netip.AddrPort) { c.penalizeOutvoted(r, pin, server) }
+	totalLength := e.policy.ResponseLength << r.stripeDepth // The responses of all stripes share the client's link.
+	if !isSpread && c.isRaceWorthwhile(r, totalLength) {
 		e.policy.InitialCount = 2
 	}
-	if !isSpread && pin.hasSpareCapacity && c.engine.IsTransferFast(e.policy.ResponseLength) && c.engine.GetQueueDelay() <= maxQueueDelay/2 {
+	if !isSpread && pin.hasSpareCapacity && c.engine.IsTransferFast(totalLength) && c.engine.GetQueueDelay() <= maxQueueDelay/2 {
 		e.policy.ExpectsWholeResponse, e.policy.HedgeCount = true, fetchHedgeCount
 	}
 	var callCount, unavailableCount atomic.Int32
@@ -123,7 +133,7 @@ func (c *Client) fetchBatch(ctx context.Context, pin *Pin, batch []RankResult, i
 		batch[i].Err = err
 	}
 	if slices.Contains(errs, nil) {
-		c.penalizeHolders(pin)
+		c.penalizeHolders(r, pin)
 	}
 }
 

@@ -139,12 +139,19 @@ func (c *Client) measureRegion(ctx context.Context, hosts []netip.AddrPort) time
 // DrawNearReplicas returns, in random order, a proven range of the first replicaCount candidates of the client's region. The client chooses
 // that range, so no server can favor its accomplices. It asks holders for the pages first, and returns nil after a failure.
 func (c *Client) DrawNearReplicas(ctx context.Context, set *resolver.ReplicaSet, replicaCount int, holders []netip.AddrPort) []netip.AddrPort {
+	drawn := c.fetchRandomRange(ctx, set, replicaCount, holders)
+	return resolver.SampleAddresses(drawn, len(drawn))
+}
+
+// fetchRandomRange is DrawNearReplicas in the order of the candidates. The range has one page of each stripe.
+func (c *Client) fetchRandomRange(ctx context.Context, set *resolver.ReplicaSet, replicaCount int, holders []netip.AddrPort) []netip.AddrPort {
 	region := c.locateRegion(ctx, set, holders)
 	if region < 0 {
 		return nil
 	}
-	replicaCount = min(max(replicaCount, 1), set.Lists[region].Length)
-	start := rand.IntN(replicaCount) / epoch.ListPageLength * epoch.ListPageLength
-	drawn, _ := set.FetchCandidates(ctx, c.config.Resolver.Lists(), region, start, min(start+epoch.ListPageLength, replicaCount), holders...) // The caller has other servers.
-	return resolver.SampleAddresses(drawn, len(drawn))
+	replicaCount = min(max(replicaCount>>set.Depth, 1)<<set.Depth, set.Lists[region].Length)
+	rangeLength := epoch.ListPageLength << set.Depth
+	start := rand.IntN(replicaCount) / rangeLength * rangeLength
+	drawn, _ := set.FetchCandidates(ctx, c.config.Resolver.Lists(), region, start, min(start+rangeLength, replicaCount), holders...) // The caller has other servers.
+	return drawn
 }

@@ -37,11 +37,14 @@ type route struct {
 	hints             topicHints
 	// replicaSet is nil if the replicas come from the pool of cohort.
 	replicaSet *resolver.ReplicaSet
+	// The topic has stripes of stripeDepth. The holders and the hints are limited to stripe.
+	stripeDepth uint8
+	stripe      epoch.StripePrefix
 
 	members, successorMembers []netip.AddrPort
 	// sharedServers are near, and hold every unsplit topic of a shared stripe. They precede the holders.
 	sharedServers []netip.AddrPort
-	// holders should have every shard: the replicas, and the members unless the topic is split.
+	// holders should have every shard of their stripe: the replicas, and the members unless the topic is split.
 	holders []netip.AddrPort
 	// tally, if not nil, makes probes ask for versions, and receives them.
 	tally *versionTally
@@ -65,6 +68,9 @@ func (c *Client) planRouteUnder(header *epoch.HeaderView, topic record.TopicID) 
 	}
 	if c.config.Options.Route == RouteReplica {
 		r.replicaSet = resolver.FindReplicaSet(header, topic)
+		if r.isSplit {
+			r.stripeDepth = resolver.GetStripeDepth(cache.GetLatestView(), topic)
+		}
 		r.hints = c.loadHints(r)
 		r.sharedServers = c.listSharedServers(r)
 	}

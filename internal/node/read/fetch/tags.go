@@ -28,7 +28,7 @@ func (c *Client) FetchTags(ctx context.Context, pin *Pin, tags []string) []snaps
 	defer cancel()
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentBatches)
-	results := make([]snapshot.TagRanks, len(tags))
+	results, r := make([]snapshot.TagRanks, len(tags)), c.planRouteUnder(pin.Header, pin.Topic)
 	for i, tag := range tags {
 		results[i] = snapshot.TagRanks{Tag: tag, Shards: make([]snapshot.TagProof, len(pin.Shards))}
 		var taggedShards []int
@@ -37,9 +37,13 @@ func (c *Client) FetchTags(ctx context.Context, pin *Pin, tags []string) []snaps
 				taggedShards = append(taggedShards, shard)
 			}
 		}
-		for shards := range slices.Chunk(taggedShards, message.MaxTagShardCount) {
+		var batches [][]int
+		for _, run := range splitByStripe(r, pin, taggedShards, func(shard int) int { return shard }) {
+			batches = slices.AppendSeq(batches, slices.Chunk(run, message.MaxTagShardCount))
+		}
+		for _, shards := range batches {
 			group.Go(func() error {
-				err := c.newTagExchange(pin, shards, &results[i]).askHolders(ctx, c.planRouteUnder(pin.Header, pin.Topic))
+				err := c.newTagExchange(pin, shards, &results[i]).askHolders(ctx, c.planShardRoute(pin, shards[0]))
 				c.sweepShards(ctx, pin, err, len(shards), func(pin *Pin, index int) error {
 					if results[i].Shards[shards[index]] = proveUntagged(&pin.Shards[shards[index]], tag); results[i].Shards[shards[index]].Path != nil {
 						return nil

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 )
 
@@ -29,6 +30,9 @@ type versionTally struct {
 
 	mutex   sync.Mutex
 	ballots []ballot
+	// stripes holds the stripes of the servers, if stripeDepth is not 0.
+	stripes     stripeTable
+	stripeDepth uint8
 }
 
 func newVersionTally() *versionTally { return &versionTally{changed: make(chan struct{}, 1)} }
@@ -46,6 +50,13 @@ func (t *versionTally) updateBallot(server netip.AddrPort, update func(*ballot))
 	case t.changed <- struct{}{}:
 	default:
 	}
+}
+
+// assignStripes makes a version need holders in each stripe of depth.
+func (t *versionTally) assignStripes(stripes stripeTable, depth uint8) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.stripes, t.stripeDepth = stripes, depth
 }
 
 // expectAnswer records that server has been asked, and should answer within replyTime.
@@ -88,9 +99,28 @@ type versionVotes struct {
 	isOutvoted bool
 	// nextDueAt is the earliest time at which a missing answer becomes overdue, or zero.
 	nextDueAt time.Time
+	// stripeMargins holds the holders less the deniers of each stripe. It is empty for a topic without stripes.
+	stripeMargins []int
 }
 
-func (v *versionVotes) getMargin() int { return len(v.holders) - len(v.deniers) }
+// getMargin returns the holders less the deniers. It is below ballotCount unless the holders lead in every stripe, and below
+// minMargin if the deniers lead in one. No single stripe makes it negative, because its voters may all lie.
+func (v *versionVotes) getMargin() int {
+	margin := len(v.holders) - len(v.deniers)
+	for _, stripeMargin := range v.stripeMargins {
+		margin = min(margin, max(minMargin+stripeMargin, 0))
+	}
+	return margin
+}
+
+// countStripeMargins returns versionVotes.stripeMargins. It requires t.mutex.
+func (t *versionTally) countStripeMargins(votes *versionVotes) (margins []int) {
+	for index := 0; t.stripeDepth > 0 && index < 1<<t.stripeDepth; index++ {
+		stripe := epoch.StripePrefix{Depth: t.stripeDepth, Index: uint8(index)}
+		margins = append(margins, t.stripes.countServers(votes.holders, stripe)-t.stripes.countServers(votes.deniers, stripe))
+	}
+	return margins
+}
 
 // findCommonVersion returns the listed version with the largest margin, or false if that is below minMargin.
 // Of equal ones, it takes that which a ballot lists first.
@@ -128,5 +158,6 @@ func (t *versionTally) countVotes(version message.VersionID) (votes versionVotes
 			votes.nextDueAt = b.dueAt
 		}
 	}
+	votes.stripeMargins = t.countStripeMargins(&votes)
 	return votes
 }

@@ -33,7 +33,7 @@ func (r *route) drawMemberPermission() bool {
 	return !r.isSplit || rand.IntN(min(max(r.countAllReplicas()/cohortSize, 1), maxDivisor)) == 0
 }
 
-// listBaseReplicas returns, in random order within each region, peers that hold every shard of r.topic at any load.
+// listBaseReplicas returns, in random order within each region, peers that hold every shard of r.stripe at any load.
 // It returns none unless their pages, or without lists the descriptor, are cached.
 func (c *Client) listBaseReplicas(r *route) []netip.AddrPort {
 	if r.replicaSet != nil {
@@ -122,8 +122,9 @@ func endTiersWhen(tiers []request.Tier, isEnded func() bool) []request.Tier {
 
 // retainReplica adds server, which has answered where the hinted holders of r did not, to the hints of r.topic.
 func (t hintTable) retainReplica(r *route, server netip.AddrPort) {
-	if hints := t.getHints(r.topic); r.isSplit && !slices.Contains(hints.listReplicas(), server) {
-		hints.retained = append([]netip.AddrPort{server}, hints.retained[:min(len(hints.retained), maxRetainedCount-1)]...)
+	if hints := t.getHints(r.topic); r.isSplit && r.stripe.Depth == r.stripeDepth && !slices.Contains(hints.listReplicas(), server) {
+		hints.retained = append([]netip.AddrPort{server}, hints.stripes.selectFirst(hints.retained, maxRetainedCount-1)...)
+		hints.addStripes(stripeTable{server: r.stripe})
 		t.topics.Add(r.topic, hints)
 	}
 }

@@ -36,7 +36,7 @@ func TestTailOfFirstLookups(t *testing.T) {
 		t.Fatal(err)
 	}
 	options := readnet.TopicOptions{
-		ProviderCounts: []int{500 << *firstDepth}, Depth: *firstDepth, PeerCount: 1000 + *firstRotation, CohortCount: *tailCohortCount, CohortSize: *firstCohortSize,
+		ProviderCounts: []int{500 << *firstDepth}, Depth: *firstDepth, StripeDepth: uint8(*tailStripeDepth), PeerCount: 1000 + *firstRotation, CohortCount: *tailCohortCount, CohortSize: *firstCohortSize,
 		PoolSize: 512, IsLiar: isTailLiar, ProtocolVersion: *tailVersion, AuthorityCount: 4, Links: newTailLinks(),
 	}
 	options.Links.AuthorityLink = netem.AccessLink{UplinkBitsPerSecond: *firstUplink * 1_000_000}

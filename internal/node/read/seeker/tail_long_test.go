@@ -38,6 +38,9 @@ var (
 	tailLiars          = flag.String("tail.liars", "mix", "comma-separated behaviors of the liars, from the second lookup on")
 	tailVersion        = flag.Int("tail.version", epoch.Version4, "protocol version of the headers")
 	tailLinks          = flag.String("tail.links", "five", "five, four (as in scenarios/regions.json), wan (80 ms) or lan (2 ms)")
+	tailProviderCount  = flag.Int("tail.providers", 2000, "providers of the hot topic")
+	tailShardDepth     = flag.Int("tail.depth", 2, "the hot topic has 4^tail.depth shards")
+	tailStripeDepth    = flag.Int("tail.stripes", 0, "the hot topic has 2^tail.stripes stripes")
 	tailSlowCount      = flag.Int("tail.slowest", 0, "number of slow lookups to list")
 )
 
@@ -73,7 +76,7 @@ func TestTailOfReturningSeekers(t *testing.T) {
 		smallDraws = append(smallDraws, slices.Repeat([]int{rank}, smallCounts[rank])...)
 	}
 	t.Run("hot", func(t *testing.T) {
-		measureTail(t, readnet.TopicOptions{ProviderCounts: []int{2000}, Depth: 2, PoolSize: 256}, []int{0}, []int{50})
+		measureTail(t, readnet.TopicOptions{ProviderCounts: []int{*tailProviderCount}, Depth: *tailShardDepth, StripeDepth: uint8(*tailStripeDepth), PoolSize: 256}, []int{0}, []int{50})
 	})
 	t.Run("small", func(t *testing.T) {
 		measureTail(t, readnet.TopicOptions{ProviderCounts: smallCounts, PoolSize: 256}, smallDraws, []int{5, 5, 5, 5, 5, 20, 20, 20, 50, 50})

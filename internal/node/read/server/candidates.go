@@ -152,6 +152,9 @@ func (s *Service) addListedCandidates(list *candidateList, header *epoch.Header,
 				s.requestPages(list.set, region, count, s.drawPageHolders(topic, list, previous))
 			}
 		}
+		if list.stride > 1 { // A repeated prefix must keep each index in its stripe.
+			prefix = prefix[:len(prefix)>>list.getDepth()<<list.getDepth()]
+		}
 		if len(prefix) > 0 {
 			prefixes = append(prefixes, prefix)
 		}

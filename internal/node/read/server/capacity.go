@@ -177,6 +177,7 @@ func (s *Service) scaleReplicas(topic record.TopicID, view *topicView, spansAllR
 		weight: weight, claimedCount: view.claimedCount, cohortSize: view.cohortSize,
 		isBusy: view.egress.Utilization > busyUtilization, bitsPerSecond: view.egress.BitsPerSecond, isLinkLimited: view.egress.IsLinkLimited,
 		scope: list.listScope, baseCount: list.baseCount, reserveCount: list.reserveCount, poolSize: list.maxCount, regionCount: list.set.CountRegions(),
+		stripeDepth: list.getDepth(),
 	}
 	if list.stride > 1 { // A member cannot tell the regions of its seekers apart, so it starts only the first replicas of each.
 		observed.poolSize = min(list.maxCount, (surgeReplicaCount+list.stride-1)/list.stride)
@@ -214,7 +215,7 @@ func (s *Service) classifyFollower(ctx context.Context, client netip.AddrPort, t
 	}
 	index := resolver.FindRootCohort(header, topic)
 	if set := resolver.FindReplicaSet(header, topic); set != nil {
-		directCount := follower.CountDirectReplicas(header.Cohorts[index].Size, set.CountRegions())
+		directCount := follower.CountDirectReplicas(header.Cohorts[index].Size, set.CountRegions()) << set.Depth
 		switch list := s.listCandidates(header, topic, true, directCount); {
 		case slices.Contains(list.getFirst(directCount), client):
 			return nil

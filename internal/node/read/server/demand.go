@@ -26,6 +26,8 @@ const (
 	// typicalSampleSize and pinBytesPerLookup convert lookups to bytes.
 	typicalSampleSize = 50
 	pinBytesPerLookup = 4_000
+	// Each further stripe adds bytesPerStripe to a lookup.
+	bytesPerStripe = 1_500
 	// surgeReplicaCount replicas can take all fetches of a surge until more have started.
 	surgeReplicaCount = 256
 	// maxGrowthFactor bounds each later step, so that most new replicas have running parents.
@@ -94,6 +96,7 @@ type observation struct {
 	// scope and reserveCount are those of the candidateList. regionCount regions, or one if it is 0, divide the members' capacity.
 	scope                     listScope
 	reserveCount, regionCount int
+	stripeDepth               uint8
 }
 
 type demandTable struct {
@@ -242,7 +245,7 @@ func (o observation) countReplicas(lookupsPerSecond float64) int {
 	if o.scope.region == allRegions { // The seekers of all regions report to this server.
 		lookupsPerSecond /= float64(regionCount)
 	}
-	lookupLength := pinBytesPerLookup + snapshot.EstimateRankProofLength(min(typicalSampleSize, o.population), o.population)
+	lookupLength := pinBytesPerLookup + (1<<o.stripeDepth-1)*bytesPerStripe + snapshot.EstimateRankProofLength(min(typicalSampleSize, o.population), o.population)
 	// The other servers may have as little capacity as this one. A slow uplink suggests that only if it is busy.
 	bytesPerSecond := float64(targetBytesPerSecond)
 	if o.bitsPerSecond > 0 && (o.isBusy || !o.isLinkLimited) {

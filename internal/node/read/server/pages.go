@@ -42,9 +42,10 @@ func (s *Service) listFirstCandidates(set *resolver.ReplicaSet, region, count in
 
 // listBackbones returns follower.Placement.Backbones for the peer's own list.
 func (s *Service) listBackbones(list *candidateList) (backbones [][]netip.AddrPort) {
-	if list.hasLists && list.ownIndex < follower.BackboneCount {
+	if list.hasLists && list.ownIndex>>list.getDepth() < follower.BackboneCount {
 		for _, region := range list.set.ListRegions(list.region)[1:] {
-			backbones = append(backbones, s.listFirstCandidates(list.set, region, follower.BackboneCount))
+			candidates := s.listFirstCandidates(list.set, region, follower.BackboneCount<<list.getDepth())
+			backbones = append(backbones, resolver.SelectStripe(candidates, list.getOwnStripe()))
 		}
 	}
 	return backbones

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"time"
 
 	"example.com/cohortnet/internal/format/epoch"
@@ -153,6 +154,10 @@ func (s *Service) attachHeaders(request *message.PinRequest, response *message.P
 			headers = append(headers, view)
 		}
 	}
+	// Referrals are interleaved by the stripes of the latest header.
+	if latest := s.config.Resolver.GetLatestView(); latest != nil && !slices.Contains(headers, latest) && s.hasOtherStripes(latest, request.Topic, request.KnownGeneration) {
+		headers = append(headers, latest)
+	}
 	for _, view := range headers {
 		response.Headers = append(response.Headers, encoder.Encode(view))
 	}
@@ -203,18 +208,19 @@ func (s *Service) attachReferrals(view *topicView, request *message.PinRequest, 
 	}
 	if view.isExhausted && !response.ServesRecords && rand.IntN(2) == 0 {
 		if others := s.drawSpillover(view.list); len(others) > 0 {
-			referrals.Replicas, referrals.ReplicaCount = resolver.SampleAddresses(others, message.MaxReferralCount), uint16(len(others))
+			referrals.Replicas, referrals.ReplicaCount = resolver.SampleReferrals(others, 1, view.list.getDepth()), uint16(len(others))
 			return
 		}
 	}
 	replicaCount := view.countReplicas()
-	if view.mayLackReplicas && int(request.ReplicaCount) > replicaCount && !request.NeedsReplicas {
+	hasOtherStripes := len(headers) > 0 && s.hasOtherStripes(headers[len(headers)-1], request.Topic, request.KnownGeneration)
+	if view.mayLackReplicas && int(request.ReplicaCount) > replicaCount && !request.NeedsReplicas && !hasOtherStripes {
 		referrals.ReplicaCount = request.ReplicaCount // Without addresses, a false count cannot spread.
 		return
 	}
 	referrals.ReplicaCount = uint16(replicaCount)
 	hasChanged := 8*max(replicaCount-int(request.ReplicaCount), int(request.ReplicaCount)-replicaCount) > replicaCount
-	if replicaCount > 0 && (request.NeedsReplicas || hasChanged || !response.ServesRecords || view.isRetired) {
-		referrals.Replicas = resolver.SampleAddresses(view.replicas, message.MaxReferralCount)
+	if replicaCount > 0 && (request.NeedsReplicas || hasChanged || hasOtherStripes || !response.ServesRecords || view.isRetired) {
+		referrals.Replicas = view.list.sampleReferrals(view.replicas)
 	}
 }

@@ -38,6 +38,11 @@ type followedTopic struct {
 	// scope is that of the list which last needed the replica, at neededAt.
 	scope               listScope
 	startedAt, neededAt time.Time
+	// ownIndex is the peer's index in that list.
+	ownIndex int
+	// stripe is that of the follower's placement. A wider one replaces it at widensAt, unless that is zero.
+	stripe   epoch.StripePrefix
+	widensAt time.Time
 	// isRetired is set if the peer has lost that slot since.
 	isRetired bool
 	// Only runProvisioning uses parentsActivatedAt.
@@ -140,10 +145,17 @@ func (s *Service) startFollowers() (hasWork bool) {
 	requested, displaced := s.requests.selectTopics(time.Now())
 	// The active header comes last, so that its placement prevails.
 	headers, startedAt := s.listCurrentHeaders(), time.Now()
+	assignments := map[record.TopicID]*assignment{}
 	for _, header := range slices.Backward(headers) {
 		for _, topic := range slices.AppendSeq(header.Layout.ListSplitTopics(), maps.Keys(requested)) {
-			hasWork = !s.followIfListed(header, topic, requested[topic]) || hasWork
+			assigned, isKnown := s.findAssignment(header, topic, requested[topic])
+			if hasWork = hasWork || !isKnown; assigned != nil {
+				assignments[topic] = assigned
+			}
 		}
+	}
+	for topic, assigned := range assignments {
+		s.followTopic(topic, assigned)
 	}
 	maps.DeleteFunc(s.standbys, func(_ listScope, known standby) bool { return known.listedAt.Before(startedAt) })
 	s.mutex.Lock()
@@ -156,7 +168,7 @@ func (s *Service) startFollowers() (hasWork bool) {
 			followed.neededAt = time.Time{}
 		} else if len(headers) > 0 {
 			list := s.describeCandidates(headers[0], topic, false)
-			followed.isRetired = list.hasLists && (list.listScope != followed.scope || list.ownIndex != followed.follower.GetIndex())
+			followed.isRetired = list.hasLists && (list.listScope != followed.scope || list.ownIndex != followed.ownIndex)
 		}
 	}
 	return hasWork || len(requested) > 0
@@ -175,7 +187,7 @@ func (s *Service) inspectFollowers() {
 		}
 		if parents := followed.follower.ListMissingParents(); len(parents) > 0 {
 			followed.parentsActivatedAt = time.Now()
-			rpc.ActivateReplica.Send(s.fetcher.Config().Client, &message.ReplicaActivation{Topic: topic, ReplicaCount: uint16(followed.follower.GetIndex() + 1)}, parents...)
+			rpc.ActivateReplica.Send(s.fetcher.Config().Client, &message.ReplicaActivation{Topic: topic, ReplicaCount: uint16(followed.ownIndex + 1)}, parents...)
 		}
 	}
 }
@@ -186,30 +198,34 @@ func (s *Service) listCurrentHeaders() []*epoch.Header {
 	return slices.DeleteFunc(headers, func(header *epoch.Header) bool { return header == nil })
 }
 
-// followIfListed follows topic if the peer is among its base replicas or the first requestedCount.
-// It reports false if that takes a page or a descriptor that is not cached yet.
-func (s *Service) followIfListed(header *epoch.Header, topic record.TopicID, requestedCount int) bool {
+// findAssignment returns nil unless the peer is among the base replicas of topic or the first requestedCount.
+// isKnown is false if that takes a page or a descriptor that is not cached yet.
+func (s *Service) findAssignment(header *epoch.Header, topic record.TopicID, requestedCount int) (_ *assignment, isKnown bool) {
 	list := s.describeCandidates(header, topic, false)
 	if !list.hasLists && s.isInPool(header, topic) {
 		if list = s.listCandidates(header, topic, false, 0); !list.retryAt.IsZero() {
-			return false
+			return nil, false
 		}
 	}
 	if list.ownIndex < 0 {
-		return true
+		return nil, true
 	}
 	count := min(max(s.countUnrequested(list), requestedCount), list.maxCount)
 	if list.ownIndex >= count {
-		return true
+		return nil, true
 	}
-	placement := &follower.Placement{Index: list.ownIndex, CohortSize: header.Cohorts[resolver.FindRootCohort(header, topic)].Size, RegionCount: list.set.CountRegions()}
-	list = s.listCandidates(header, topic, false, max(count, min(s.demand.getExpectedCount(topic), placement.CountCandidates())))
-	placement.Replicas, placement.Candidates, placement.Backbones = list.getFirst(count), list.addresses, s.listBackbones(list)
-	if s.requestRootCohort(header, topic, list) == nil || list.ownIndex != placement.Index || len(placement.Replicas) <= placement.Index {
-		return false
+	ownIndex, stripe := list.ownIndex, list.getOwnStripe()
+	placement := &follower.Placement{
+		Index: ownIndex >> stripe.Depth, Stripe: list.getHeldStripe(header, topic),
+		CohortSize: header.Cohorts[resolver.FindRootCohort(header, topic)].Size, RegionCount: list.set.CountRegions(),
 	}
-	s.followTopic(topic, list.listScope, placement)
-	return true
+	list = s.listCandidates(header, topic, false, max(count, min(s.demand.getExpectedCount(topic), placement.CountCandidates()<<stripe.Depth)))
+	placement.Replicas, placement.Candidates = resolver.SelectStripe(list.getFirst(count), stripe), resolver.SelectStripe(list.addresses, stripe)
+	if s.requestRootCohort(header, topic, list) == nil || list.ownIndex != ownIndex || len(placement.Replicas) <= placement.Index {
+		return nil, false
+	}
+	placement.Backbones = s.listBackbones(list)
+	return &assignment{list.listScope, ownIndex, placement}, true
 }
 
 // countUnrequested returns the replicas of list that follow without a request. Only runProvisioning may call it.
@@ -224,16 +240,24 @@ func (s *Service) countUnrequested(list *candidateList) int {
 	return list.baseCount
 }
 
-func (s *Service) followTopic(topic record.TopicID, scope listScope, placement *follower.Placement) {
+// followTopic replaces a replica of another stripe, which has none of the records. Only runProvisioning may call it.
+func (s *Service) followTopic(topic record.TopicID, assigned *assignment) {
+	placement := assigned.placement
+	s.stopFollowers(func(followed *followedTopic) bool {
+		return followed == s.followed[topic] && !followed.stripe.Overlaps(placement.Stripe)
+	})
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	followed := s.followed[topic]
 	if followed == nil {
 		s.config.Logger.Debug("starting a replica", "topic", topic)
-		followed = &followedTopic{follower: follower.Start(follower.Config{Client: s.fetcher, Topic: topic, Placement: placement}), startedAt: time.Now()}
+		followed = &followedTopic{follower: follower.Start(follower.Config{Client: s.fetcher, Topic: topic, Placement: placement}), startedAt: time.Now(), stripe: placement.Stripe}
 		s.followed[topic] = followed
 	}
-	followed.scope, followed.neededAt, followed.isRetired = scope, time.Now(), false
+	followed.scope, followed.ownIndex, followed.neededAt, followed.isRetired = assigned.scope, assigned.ownIndex, time.Now(), false
+	if followed.stripe = followed.selectStripe(placement); followed.stripe != placement.Stripe {
+		placement.Stripe = followed.stripe
+	}
 	followed.follower.SetPlacement(placement)
 }
 

@@ -1,12 +1,17 @@
 package readnet
 
 import (
+	"cmp"
+	"maps"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
+	"time"
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/node/discovery/replicalist"
+	"example.com/cohortnet/internal/node/discovery/resolver"
 	"example.com/cohortnet/internal/testing/fixture"
 )
 
@@ -43,8 +48,42 @@ func (n *Network) drawLists(firstIndex, drawCount int, splitTopics []record.Topi
 			}
 		}
 	}
+	for id, list := range maps.Clone(lists) {
+		if depth := n.getStripes().Depth; !id.Stripe.IsShared && depth > 0 {
+			delete(lists, id)
+			for index := range 1 << depth {
+				stripe := epoch.GetCandidateStripe(index, depth)
+				id.Stripe.Depth, id.Stripe.Index = depth, stripe.Index
+				lists[id] = resolver.SelectStripe(list, stripe)
+			}
+		}
+	}
 	return lists
 }
+
+// Stripes holds the fields of the epoch.StripeSet of each split topic.
+type Stripes struct{ Depth, Widening uint8 }
+
+// SetStripes applies stripes from the next header.
+func (n *Network) SetStripes(stripes Stripes) { n.stripes.Store(&stripes) }
+
+// ChangeStripes announces a header that has stripes and replaces no cohort. It requires a network of Start without a roster.
+func (n *Network) ChangeStripes(stripes Stripes, lead time.Duration) {
+	n.SetStripes(stripes)
+	header := *n.directory.GetLatestHeader()
+	header.Generation++
+	header.ActivatesAt = time.Now().Add(lead).UnixMilli()
+	lists := n.drawLists(n.countMembers(), -1, header.Layout.ListSplitTopics())
+	n.commitLists(&header, lists)
+	signed := n.signHeader(&header)
+	for _, cache := range append(slices.Clip(n.resolvers), n.directory) {
+		_, err := cache.AddHeader(&signed)
+		n.requireSuccess(err)
+	}
+	n.offerPages(lists)
+}
+
+func (n *Network) getStripes() Stripes { return *cmp.Or(n.stripes.Load(), &Stripes{}) }
 
 // commitLists adds lists to header, with the true centers of the regions.
 func (n *Network) commitLists(header *epoch.Header, lists fixture.Lists) {
@@ -56,6 +95,9 @@ func (n *Network) commitLists(header *epoch.Header, lists fixture.Lists) {
 		}
 	}
 	lists.CommitTo(header, regions...)
+	for index := range header.TopicStripes {
+		header.TopicStripes[index].Widening = n.getStripes().Widening
+	}
 }
 
 // offerPages gives the authorities all pages of lists, and each listed peer its own.

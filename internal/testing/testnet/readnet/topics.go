@@ -35,6 +35,8 @@ type TopicOptions struct {
 	// ProviderCounts holds the population of each topic. The first topic has 4^Depth shards, and the others one.
 	ProviderCounts []int
 	Depth          int
+	// StripeDepth gives the first topic 2^StripeDepth stripes, if it is split.
+	StripeDepth uint8
 	// Each cohort draws CohortSize members and PoolSize pool peers from PeerCount peers.
 	PeerCount, CohortCount, CohortSize, PoolSize int
 	// MaxListLength, unless it is 0, truncates each replica list, and so bounds the copies of a large topic.
@@ -94,6 +96,7 @@ func StartTopics(t testing.TB, options TopicOptions) *TopicNetwork {
 	if options.HidesManifests {
 		n.Coalition.SetBehaviors(adversary.HideManifest)
 	}
+	n.SetStripes(Stripes{Depth: options.StripeDepth})
 	n.startAuthorities()
 	for index := range options.PeerCount {
 		n.startPeer(index, options.IsLiar(index))
