@@ -21,7 +21,11 @@ func (t *Testbed) generateGenesis(authorityAddresses []netip.AddrPort, createdAt
 	}
 	random := rand.NewChaCha8(t.scenario.DeriveSeed("authorities"))
 	t.Genesis, t.secrets, err = authority.GenerateNetwork(random, fmt.Sprint("testbed-", createdAt.UnixMilli()), t.scenario.Parameters, addresses)
-	return err
+	if err != nil {
+		return err
+	}
+	t.Genesis.StripeCapacity = t.scenario.StripeCapacity
+	return t.Genesis.Finalize()
 }
 
 // RunAuthority runs the authority with the given index, alone in its process, until ctx ends. It binds

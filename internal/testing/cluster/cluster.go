@@ -92,6 +92,7 @@ func (t *Testbed) ConfigureSeeker() node.Config {
 func (t *Testbed) StartPeer(plan *scenario.Peer, dataDirectory string, adjustments ...func(*node.Config)) (*node.Peer, error) {
 	config := t.ConfigureSeeker()
 	config.Mode, config.Directory, config.Logger = node.ModeServe, dataDirectory, t.logger.With("peer", plan.Index)
+	config.BandwidthBudget = t.scenario.Network.GetBandwidthBudget()
 	if plan.Unreachable {
 		config.Mode = node.ModeProvide
 	}

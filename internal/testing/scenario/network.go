@@ -17,6 +17,8 @@ type Network struct {
 	Loss float64 `json:"loss"`
 	// PeerMegabitsPerSecond caps the egress of each socket. Zero is unlimited.
 	PeerMegabitsPerSecond float64 `json:"peer_mbit_s"`
+	// BudgetMegabitsPerSecond is the bandwidth budget of each serving peer. Zero selects the default.
+	BudgetMegabitsPerSecond float64 `json:"budget_mbit_s,omitempty"`
 	// Links replaces PeerMegabitsPerSecond for peers and seekers.
 	Links []LinkClass `json:"links"`
 }
@@ -32,6 +34,9 @@ type LinkClass struct {
 }
 
 const bitsPerMegabit = 1e6
+
+// GetBandwidthBudget returns node.Config.BandwidthBudget.
+func (n *Network) GetBandwidthBudget() int { return int(n.BudgetMegabitsPerSecond * bitsPerMegabit) }
 
 // IsEmulated reports whether any link is imperfect.
 func (n *Network) IsEmulated() bool {

@@ -130,9 +130,10 @@ func TestWithholdingStripeChangesNoSample(t *testing.T) {
 		takeCounts := countReads(network, func(peerIndex int) bool {
 			return peerIndex >= readnet.MemberCount && (peerIndex-readnet.MemberCount)%4 == 1
 		})
-		for range 3 {
-			result := requireSample(t, client, network.Topic, seeker.SampleOptions{Count: 50}, 50)
-			expected := whole.Draw(sampling.Query{Seed: result.Seed, Count: 50}, time.Now().UnixMilli())
+		for index := range byte(3) {
+			seed := sampling.Seed{index}
+			result := requireSample(t, client, network.Topic, seeker.SampleOptions{Count: 50, Seed: &seed}, 50)
+			expected := whole.Draw(sampling.Query{Seed: seed, Count: 50}, time.Now().UnixMilli())
 			if counts := takeCounts(); !slices.Equal(listKeys(result.Providers), listKeys(expected)) || counts.memberCount == 0 || counts.replicaCount < 3 {
 				t.Errorf("counts=%+v, expected the sample of the seed, with one stripe from the members", counts)
 			}
