@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"example.com/cohortnet/internal/node/read/proof"
+	"example.com/cohortnet/internal/protocol/sampling"
 )
 
 // Proof is a snapshot or a draw that can be verified with only the genesis. Its JSON encoding is the
@@ -24,14 +25,31 @@ func ParseProof(data []byte) (*Proof, error) {
 	return parsed, nil
 }
 
-// DownloadSnapshot returns all records of topic. Its Digest commits to them, to count and to filter.
-// Publish the digest before the seed of the draw exists, and the caller cannot influence the draw.
+// DrawOptions are the rules of a public draw. The fields are those of SampleOptions.
+type DrawOptions struct {
+	Count          int
+	ReserveCount   int
+	WeightCap      uint64
+	MaxPerOperator int
+	Filter         Filter
+}
+
+// DownloadSnapshot is DownloadSnapshotWithOptions with only a count and a filter.
 func (n *Node) DownloadSnapshot(ctx context.Context, topic string, count int, filter Filter) (*Proof, error) {
-	parsed, err := parseScope(topic, filter)
+	return n.DownloadSnapshotWithOptions(ctx, topic, DrawOptions{Count: count, Filter: filter})
+}
+
+// DownloadSnapshotWithOptions returns all records of topic. Its Digest commits to them and to options.
+// Publish the digest before the seed of the draw exists, and the caller cannot influence the draw.
+func (n *Node) DownloadSnapshotWithOptions(ctx context.Context, topic string, options DrawOptions) (*Proof, error) {
+	parsed, err := parseScope(topic, options.Filter)
 	if err != nil {
 		return nil, err
 	}
-	rules := proof.Rules{Count: count, Filter: parsed.filter}
+	rules := proof.Rules{
+		Count: options.Count, Filter: parsed.filter,
+		Options: sampling.Options{ReserveCount: options.ReserveCount, WeightCap: options.WeightCap, MaxPerOperator: options.MaxPerOperator},
+	}
 	if err := rules.Validate(); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
 	}
@@ -42,7 +60,7 @@ func (n *Node) DownloadSnapshot(ctx context.Context, topic string, count int, fi
 	return proof.NewSnapshot(topic, downloaded, rules), nil
 }
 
-// Draw selects Providers from the result of Node.DownloadSnapshot with publicSeed. It judges leases
+// Draw selects Providers and Reserves from the result of Node.DownloadSnapshot with publicSeed. It judges leases
 // at the snapshot's time, so the members may have left since. If too few providers match, it selects
 // all of them, and CountShortfall of the result is positive.
 func Draw(genesis *Genesis, snapshot *Proof, publicSeed string) (*Proof, error) {
@@ -56,7 +74,7 @@ func Draw(genesis *Genesis, snapshot *Proof, publicSeed string) (*Proof, error) 
 	return draw, err
 }
 
-// VerifyDraw checks that draw.Providers is what publicSeed selects from the snapshot with digest.
+// VerifyDraw checks that draw.Providers and draw.Reserves are what publicSeed selects from the snapshot with digest.
 // The caller checks that draw's Topic, Rules and SnapshotTime are the agreed ones, and that
 // draw.CountShortfall is 0 if it needs all Rules.Count providers.
 func VerifyDraw(genesis *Genesis, draw *Proof, digest, publicSeed string) error {

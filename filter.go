@@ -18,7 +18,11 @@ type Filter struct {
 	// RequiredTags must all be present, and ExcludedTags must all be absent.
 	RequiredTags []string
 	ExcludedTags []string
-	MinCapacity  uint64
+	// AnyTags, unless empty, requires at least one of these tags. It takes up to 32.
+	AnyTags     []string
+	MinCapacity uint64
+	// Reachable requires Provider.IsReachable.
+	Reachable bool
 	// ExcludedIDs are provider IDs that never match.
 	ExcludedIDs []string
 	// Issuers, unless empty, requires an unexpired Endorsement by any one of these keys.
@@ -89,7 +93,10 @@ func parseScope(topic string, filter Filter) (scope, error) {
 	if err != nil {
 		return scope{}, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
 	}
-	parsed := sampling.Filter{RequiredTags: slices.Clone(filter.RequiredTags), ExcludedTags: slices.Clone(filter.ExcludedTags), MinCapacity: filter.MinCapacity}
+	parsed := sampling.Filter{
+		RequiredTags: slices.Clone(filter.RequiredTags), ExcludedTags: slices.Clone(filter.ExcludedTags), AnyTags: slices.Clone(filter.AnyTags),
+		MinCapacity: filter.MinCapacity, Reachable: filter.Reachable,
+	}
 	if err := parsed.Validate(); err != nil {
 		return scope{}, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
 	}
@@ -106,5 +113,5 @@ func parseScope(topic string, filter Filter) (scope, error) {
 		}
 		parsed.Issuers = append(parsed.Issuers, record.PublicKey(issuer))
 	}
-	return scope{topicID, parsed, spelling.ListWarnings(topic, filter.RequiredTags, filter.ExcludedTags)}, nil
+	return scope{topicID, parsed, spelling.ListWarnings(topic, parsed.ListTags())}, nil
 }

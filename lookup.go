@@ -5,12 +5,21 @@ import (
 	"fmt"
 
 	"example.com/cohortnet/internal/node/read/seeker"
+	"example.com/cohortnet/internal/protocol/sampling"
 )
 
 // SampleOptions parameterizes Node.Sample.
 type SampleOptions struct {
 	// Count is the sample size. If fewer providers match, a complete result holds all of them.
 	Count int
+	// ReserveCount requests that many Result.Reserves. It does not change Result.Providers.
+	ReserveCount int
+	// WeightCap, unless 0, draws in turn with probabilities in proportion to min(capacity, WeightCap). A provider of
+	// capacity 0 is then never drawn. Capacities are self-reported, so keep it near the largest honest one.
+	WeightCap uint64
+	// MaxPerOperator, unless 0, limits the providers and reserves of one operator name together. It requires
+	// Filter.Issuers. The endorsements without a name count as one operator per issuer.
+	MaxPerOperator int
 	// AllowPartial returns a result marked StatusPartial where the lookup would be refused.
 	AllowPartial bool
 	Filter       Filter
@@ -18,14 +27,17 @@ type SampleOptions struct {
 	Trace bool
 }
 
-// Sample returns distinct providers of topic, each equally likely. It gives up after 5 s or when
-// ctx ends, with a *RefusedError unless options.AllowPartial is set.
+// Sample returns distinct providers of topic, each equally likely unless options has a WeightCap or a MaxPerOperator.
+// It gives up after 5 s or when ctx ends, with a *RefusedError unless options.AllowPartial is set.
 func (n *Node) Sample(ctx context.Context, topic string, options SampleOptions) (*Result, error) {
 	parsed, err := parseScope(topic, options.Filter)
 	if err != nil {
 		return nil, err
 	}
-	sampleOptions := seeker.SampleOptions{Count: options.Count, AllowPartial: options.AllowPartial, Filter: parsed.filter}
+	sampleOptions := seeker.SampleOptions{
+		Count: options.Count, AllowPartial: options.AllowPartial, Filter: parsed.filter,
+		Options: sampling.Options{ReserveCount: options.ReserveCount, WeightCap: options.WeightCap, MaxPerOperator: options.MaxPerOperator},
+	}
 	return parsed.convertResult(seeker.TraceLookup(ctx, options.Trace, func(ctx context.Context) (*seeker.Result, error) {
 		return n.peer.Seeker().Sample(ctx, parsed.topic, sampleOptions)
 	}))

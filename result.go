@@ -43,6 +43,8 @@ type Shard struct {
 type Result struct {
 	Status    ResultStatus
 	Providers []Provider
+	// Reserves are the next providers of the sample's random order. Replace silent members with them in this order.
+	Reserves []Provider
 	// Shards lists all shards of the topic, and Population is the sum of their counts.
 	Shards     []Shard
 	Population uint64
@@ -89,6 +91,9 @@ func (s scope) convertResult(source *seeker.Result, err error) (*Result, error) 
 	}
 	for i, verified := range source.Providers {
 		result.Providers[i] = Provider{verified}
+	}
+	for _, verified := range source.Reserves {
+		result.Reserves = append(result.Reserves, Provider{verified})
 	}
 	for i, shard := range source.Shards {
 		result.Shards[i] = Shard{shard.Prefix.String(), shard.Count, shard.CountBucket, time.UnixMilli(shard.Timestamp)}

@@ -32,6 +32,7 @@ func TestResponsesMatchTheOpenAPIFile(t *testing.T) {
 	snapshot := must(client.DownloadSnapshot(t.Context(), "workers", proof.Rules{Count: 2}))
 	values := map[string]string{
 		"count": "2", "limit": "2", "allow_partial": "true", "proof": "true", "trace": "true", "min_capacity": "0",
+		"reserve_count": "1", "weight_cap": "4", "max_per_operator": "1", "any_tag": "even", "reachable": "true",
 		"tag": "even", "exclude_tag": "odd", "exclude_id": providerID, "issuer": providerID, "seed": "beacon", "digest": snapshot.Digest,
 	}
 	statement := identity.Statement{Challenge: make([]byte, 16), Binding: "tls:00"}
@@ -43,7 +44,7 @@ func TestResponsesMatchTheOpenAPIFile(t *testing.T) {
 		"verifyIdentity":     must(json.Marshal(api.IdentityClaim{Statement: statement, IdentityProof: *must(api.NewLocal(network.Peers[1]).ProveIdentity(statement))})),
 	}
 	sample := specification.Paths.Find("/v1/topics/{topic}/sample").Get
-	validateResponse(t, http.MethodGet, baseURL+"/v1/topics/workers/sample?proof=true&tag=even", nil, http.StatusOK, sample.Responses.Status(http.StatusOK))
+	validateResponse(t, http.MethodGet, baseURL+"/v1/topics/workers/sample?proof=true&tag=even&count=1&reserve_count=1", nil, http.StatusOK, sample.Responses.Status(http.StatusOK))
 	if sample.Parameters.GetByInAndName(openapi3.ParameterInQuery, "resume") == nil {
 		t.Error("the parameter resume of a sample is not in the OpenAPI file")
 	}

@@ -3,7 +3,6 @@ package cohortp2p
 import (
 	"cmp"
 	"context"
-	"math/rand/v2"
 
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/discovery"
@@ -25,7 +24,7 @@ func (r *Router) FindPeers(ctx context.Context, namespace string, options ...dis
 	if err := settings.Apply(options...); err != nil {
 		return nil, err
 	}
-	peers, err := r.samplePeers(ctx, cidtopic.HashNamespace(namespace), cmp.Or(settings.Limit, DefaultLimit))
+	peers, err := r.samplePeers(ctx, cidtopic.HashNamespace(namespace), cmp.Or(settings.Limit, DefaultLimit), getSampleOptions(&settings))
 	if err != nil {
 		return nil, err
 	}
@@ -44,7 +43,7 @@ func (r *Router) FindProvidersAsync(ctx context.Context, key cid.Cid, count int)
 	output := make(chan peer.AddrInfo)
 	go func() {
 		defer close(output)
-		peers, err := r.samplePeers(ctx, cidtopic.GetName(key), cmp.Or(count, seeker.MaxSampleCount))
+		peers, err := r.samplePeers(ctx, cidtopic.GetName(key), cmp.Or(count, seeker.MaxSampleCount), cohortnet.SampleOptions{})
 		if err != nil && ctx.Err() == nil {
 			r.logger.Warn("provider lookup failed", "cid", key, "error", err)
 			routing.PublishQueryEvent(ctx, &routing.QueryEvent{Type: routing.QueryError, Extra: err.Error()})
@@ -60,15 +59,16 @@ func (r *Router) FindProvidersAsync(ctx context.Context, key cid.Cid, count int)
 	return output
 }
 
-// samplePeers returns the sample in random order, because callers often read only its first peers.
-func (r *Router) samplePeers(ctx context.Context, topic string, count int) ([]peer.AddrInfo, error) {
-	sample, err := r.node.Sample(ctx, topic, cohortnet.SampleOptions{Count: min(count, seeker.MaxSampleCount)})
+// samplePeers returns the sample in the random order of its draw, so callers can read only its first peers.
+func (r *Router) samplePeers(ctx context.Context, topic string, count int, options cohortnet.SampleOptions) ([]peer.AddrInfo, error) {
+	options.Count = min(count, seeker.MaxSampleCount)
+	sample, err := r.node.Sample(ctx, topic, options)
 	if err != nil {
 		return nil, err
 	}
 	peers := make([]peer.AddrInfo, len(sample.Providers))
-	for target, source := range rand.Perm(len(peers)) {
-		if peers[target], err = r.convertProvider(sample.Providers[source]); err != nil {
+	for i, provider := range sample.Providers {
+		if peers[i], err = r.convertProvider(provider); err != nil {
 			return nil, err
 		}
 	}

@@ -139,12 +139,9 @@ func (r Record) Endorsements() (endorsements []Endorsement) {
 	}
 }
 
-// ComputeEndorsementExpiry returns the latest expiry of a valid endorsement by one of issuers, or 0.
-func (r Record) ComputeEndorsementExpiry(issuers []PublicKey) (expiresAt int64) {
-	for _, e := range r.Endorsements() {
-		if e.ExpiresAt > expiresAt && slices.Contains(issuers, e.Issuer) && e.VerifySignature(r.Network(), r.Provider()) {
-			expiresAt = e.ExpiresAt
-		}
-	}
-	return expiresAt
+// ListVerifiedEndorsements returns the endorsements of the record that one of issuers has signed, whatever their expiry.
+func (r Record) ListVerifiedEndorsements(issuers []PublicKey) []Endorsement {
+	return slices.DeleteFunc(r.Endorsements(), func(e Endorsement) bool {
+		return !slices.Contains(issuers, e.Issuer) || !e.VerifySignature(r.Network(), r.Provider())
+	})
 }

@@ -116,10 +116,10 @@ func TestRenewalsAndWithdrawalsDeriveFromVersion2Record(t *testing.T) {
 func TestOperatorNameIsSignedAndSurvivesText(t *testing.T) {
 	content := buildVersion2Content(t)
 	named := content.Endorsements[1]
-	for operator, expected := range map[string]int64{named.Operator: named.ExpiresAt, "other": 0, "": 0} {
+	for operator, expected := range map[string][]record.Endorsement{named.Operator: {named}, "other": nil, "": nil} {
 		content.Endorsements[1].Operator = operator
-		if actual := signContent(t, content).ComputeEndorsementExpiry([]record.PublicKey{named.Issuer}); actual != expected {
-			t.Errorf("operator=%q: expiry=%d, expected %d", operator, actual, expected)
+		if actual := signContent(t, content).ListVerifiedEndorsements([]record.PublicKey{named.Issuer}); !slices.Equal(actual, expected) {
+			t.Errorf("operator=%q: verified=%v, expected %v", operator, actual, expected)
 		}
 	}
 	var parsed record.Endorsement

@@ -103,7 +103,7 @@ func (l *Lookups) IterateEvents(ctx context.Context, topic string, options seeke
 			yield(Event{}, err)
 			return
 		}
-		warnings := spelling.ListWarnings(topic, options.Filter.RequiredTags, options.Filter.ExcludedTags)
+		warnings := spelling.ListWarnings(topic, options.Filter.ListTags())
 		for event := range l.reader.Seeker().IterateEvents(ctx, id, options) {
 			converted := newEvent(event)
 			converted.Warnings, warnings = warnings, nil
@@ -127,6 +127,6 @@ func (l *Lookups) completeLookup(topic string, filter sampling.Filter, source *s
 		l.AddTopicName(topic)
 	}
 	result := newResult(source, l.reader.Now())
-	result.Warnings = spelling.ListWarnings(topic, filter.RequiredTags, filter.ExcludedTags)
+	result.Warnings = spelling.ListWarnings(topic, filter.ListTags())
 	return result
 }

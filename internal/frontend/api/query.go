@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"net/url"
+	"reflect"
 	"slices"
 	"strconv"
 
@@ -20,6 +21,15 @@ type Parameters map[string]any
 // optionalToken selects another operation by its absence, so it must not be given empty.
 type optionalToken string
 
+// optionalField is not encoded at its zero value, because nodes of earlier releases reject its name.
+type optionalField struct {
+	field any
+	// isLimit rejects an explicit 0, which would remove the limit instead of allowing nothing.
+	isLimit bool
+}
+
+func (o optionalField) isZero() bool { return reflect.ValueOf(o.field).Elem().IsZero() }
+
 // BindSampleQuery returns the parameters of Service.Sample.
 func BindSampleQuery(query *SampleQuery) Parameters {
 	return Parameters{
@@ -28,7 +38,7 @@ func BindSampleQuery(query *SampleQuery) Parameters {
 		"proof":         &query.IncludeProof,
 		"trace":         &query.IncludeTrace,
 		"resume":        (*optionalToken)(&query.ResumeToken),
-	}.AddFilter(&query.Filter)
+	}.addOptions(&query.Options).AddFilter(&query.Filter)
 }
 
 // BindListQuery returns the parameters of Service.List.
@@ -38,13 +48,22 @@ func BindListQuery(query *ListQuery) Parameters {
 
 // BindRules returns the parameters of Service.DownloadSnapshot.
 func BindRules(rules *proof.Rules) Parameters {
-	return Parameters{"count": &rules.Count}.AddFilter(&rules.Filter)
+	return Parameters{"count": &rules.Count}.addOptions(&rules.Options).AddFilter(&rules.Filter)
+}
+
+func (p Parameters) addOptions(options *sampling.Options) Parameters {
+	p["reserve_count"] = optionalField{field: &options.ReserveCount}
+	p["weight_cap"] = optionalField{field: &options.WeightCap, isLimit: true}
+	p["max_per_operator"] = optionalField{field: &options.MaxPerOperator, isLimit: true}
+	return p
 }
 
 // AddFilter adds the parameters of filter to p, and returns p.
 func (p Parameters) AddFilter(filter *sampling.Filter) Parameters {
 	p["tag"] = &filter.RequiredTags
 	p["exclude_tag"] = &filter.ExcludedTags
+	p["any_tag"] = &filter.AnyTags
+	p["reachable"] = optionalField{field: &filter.Reachable}
 	p["min_capacity"] = &filter.MinCapacity
 	p["exclude_id"] = &filter.ExcludedProviders
 	p["issuer"] = &filter.Issuers
@@ -72,6 +91,12 @@ func (p Parameters) Decode(rawQuery string) error {
 
 func decodeField(field any, values []string) error {
 	switch field := field.(type) {
+	case optionalField:
+		err := decodeField(field.field, values)
+		if err == nil && field.isLimit && field.isZero() {
+			return errors.New("expected at least 1, or no such parameter")
+		}
+		return err
 	case *[]string:
 		*field = values
 	case *[]record.PublicKey:
@@ -119,6 +144,9 @@ func decodeScalar(field any, value string) (err error) {
 func (p Parameters) Encode() string {
 	query := url.Values{}
 	for name, field := range p {
+		if optional, ok := field.(optionalField); ok && !optional.isZero() {
+			field = optional.field
+		}
 		switch field := field.(type) {
 		case *string:
 			query.Set(name, *field)

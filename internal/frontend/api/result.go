@@ -33,6 +33,7 @@ type Bound struct {
 type Result struct {
 	Topic
 	Providers   []Provider      `json:"providers"`
+	Reserves    []Provider      `json:"reserves,omitzero"`
 	NextCursor  string          `json:"next_cursor,omitempty"`
 	ResumeToken string          `json:"resume_token,omitempty"`
 	Proof       *proof.Document `json:"proof,omitempty"`
@@ -112,7 +113,7 @@ func newResult(result *seeker.Result, now time.Time) *Result {
 			Cohort:          shard.Cohort,
 		}
 	}
-	return &Result{
+	converted := &Result{
 		Topic: Topic{
 			Status:       Status(result.Status),
 			Population:   result.Population,
@@ -126,6 +127,10 @@ func newResult(result *seeker.Result, now time.Time) *Result {
 		NextCursor: result.NextCursor,
 		Trace:      newTrace(result.Trace),
 	}
+	if result.Reserves != nil {
+		converted.Reserves = convertAll(result.Reserves, newProvider)
+	}
+	return converted
 }
 
 func newFault(fault seeker.Fault) Fault {

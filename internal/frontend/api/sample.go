@@ -49,7 +49,7 @@ func (l *Lookups) runSample(ctx context.Context, topic string, query *SampleQuer
 		return nil, err
 	}
 	if query.ResumeToken == "" {
-		options := seeker.SampleOptions{Count: query.Count, AllowPartial: query.AllowPartial, Filter: query.Filter, Transcript: query.IncludeProof}
+		options := seeker.SampleOptions{Count: query.Count, Options: query.Options, AllowPartial: query.AllowPartial, Filter: query.Filter, Transcript: query.IncludeProof}
 		return l.reader.Seeker().Sample(ctx, id, options)
 	}
 	resumed, err := l.resumable.takeLookup(resumeKey{topic, query.ResumeToken}, query)
@@ -89,7 +89,7 @@ func (r *resumableLookups) addLookup(topic string, query SampleQuery, lookup *se
 	return key.token
 }
 
-// takeLookup removes and returns the lookup of key. The filter, the count and IncludeProof of query must be
+// takeLookup removes and returns the lookup of key. The filter, the options, the count and IncludeProof of query must be
 // zero or have that lookup's value, since they cannot apply to drawn ranks.
 func (r *resumableLookups) takeLookup(key resumeKey, query *SampleQuery) (resumableLookup, error) {
 	r.mutex.Lock()
@@ -101,12 +101,21 @@ func (r *resumableLookups) takeLookup(key resumeKey, query *SampleQuery) (resuma
 	if !reflect.ValueOf(query.Filter).IsZero() && !reflect.DeepEqual(query.Filter, resumed.query.Filter) {
 		return resumed, NewError(StatusInvalid, "resume token %q belongs to a lookup with other filters; repeat those filters, or omit all", key.token)
 	}
-	if first := &resumed.query; query.Count != 0 && query.Count != first.Count || query.IncludeProof && !first.IncludeProof {
+	if first := resumed.query.Options; !isOmittedOrEqual(query.ReserveCount, first.ReserveCount) ||
+		!isOmittedOrEqual(query.WeightCap, first.WeightCap) || !isOmittedOrEqual(query.MaxPerOperator, first.MaxPerOperator) {
+		return resumed, NewError(StatusInvalid, "resume token %q belongs to a lookup with reserve_count=%d, weight_cap=%d and max_per_operator=%d; repeat those values, or omit them",
+			key.token, first.ReserveCount, first.WeightCap, first.MaxPerOperator)
+	}
+	if first := &resumed.query; !isOmittedOrEqual(query.Count, first.Count) || query.IncludeProof && !first.IncludeProof {
 		return resumed, NewError(StatusInvalid, "resume token %q belongs to a lookup with count=%d and proof=%t; repeat those values, or omit them",
 			key.token, first.Count, first.IncludeProof)
 	}
 	delete(r.lookups, key)
 	return resumed, nil
+}
+
+func isOmittedOrEqual[Number int | uint64](given, original Number) bool {
+	return given == 0 || given == original
 }
 
 func (r *resumableLookups) removeLookup(key resumeKey) {

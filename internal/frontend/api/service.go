@@ -23,7 +23,7 @@ type Service interface {
 	Advertise(ctx context.Context, topic string, advertisement Advertisement) (*Confirmation, error)
 	// Withdraw returns once the withdrawal is saved.
 	Withdraw(ctx context.Context, topic string) (*Confirmation, error)
-	// Sample draws providers uniformly, without replacement.
+	// Sample draws providers without replacement.
 	Sample(ctx context.Context, topic string, query SampleQuery) (*Result, error)
 	// List returns one page of all providers.
 	List(ctx context.Context, topic string, query ListQuery) (*Result, error)
@@ -67,7 +67,8 @@ type Confirmation struct {
 
 // SampleQuery holds the parameters of Service.Sample.
 type SampleQuery struct {
-	Count        int
+	Count int
+	sampling.Options
 	Filter       sampling.Filter
 	AllowPartial bool
 	// IncludeProof requests Result.Proof, which only a complete result has.

@@ -80,7 +80,7 @@ func (f *clientFlags) bindTopicCommand(command *cobra.Command, run func(*cobra.C
 	}
 	return f.bindCommand(command, func(command *cobra.Command, service api.Service) error {
 		topic := command.Flags().Arg(0)
-		for _, warning := range spelling.ListWarnings(topic, listFlagValues(command, "tag"), listFlagValues(command, "exclude-tag")) {
+		for _, warning := range spelling.ListWarnings(topic, listFlagValues(command, "tag"), listFlagValues(command, "exclude-tag"), listFlagValues(command, "any-tag")) {
 			printWarning(command, warning)
 		}
 		return run(command, service, topic)

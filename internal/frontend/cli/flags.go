@@ -109,10 +109,34 @@ func resolveAddress(hostPort string) (netip.AddrPort, error) {
 	return netip.AddrPortFrom(address.Addr().Unmap(), address.Port()), nil
 }
 
+// limitValue is a flag that rejects an explicit 0, which would remove the limit instead of allowing nothing.
+type limitValue struct{ pflag.Value }
+
+func (l limitValue) Set(text string) error {
+	err := l.Value.Set(text)
+	if err == nil && l.String() == "0" {
+		return errors.New("expected at least 1, or no such flag")
+	}
+	return err
+}
+
+func registerOptionFlags(command *cobra.Command, options *sampling.Options) {
+	flags := command.Flags()
+	flags.IntVar(&options.ReserveCount, "reserve-count", 0, "also draw the next `N` providers of the same random order, to replace silent ones")
+	flags.Uint64Var(&options.WeightCap, "weight-cap", 0, "draw with probabilities in proportion to min(capacity, `N`)")
+	flags.IntVar(&options.MaxPerOperator, "max-per-operator", 0, "with --issuer, draw at most `N` providers and reserves for each operator name")
+	for _, name := range []string{"weight-cap", "max-per-operator"} {
+		flag := flags.Lookup(name)
+		flag.Value = limitValue{flag.Value}
+	}
+}
+
 func registerFilterFlags(command *cobra.Command, filter *sampling.Filter) {
 	flags := command.Flags()
 	flags.StringArrayVar(&filter.RequiredTags, "tag", nil, "only providers with this `tag` (repeatable: all are required)")
 	flags.StringArrayVar(&filter.ExcludedTags, "exclude-tag", nil, "only providers without this `tag` (repeatable)")
+	flags.StringArrayVar(&filter.AnyTags, "any-tag", nil, "only providers with this `tag` (repeatable: one suffices)")
+	flags.BoolVar(&filter.Reachable, "reachable", false, "only providers that gave addresses, or whose node found its default address reachable")
 	flags.Uint64Var(&filter.MinCapacity, "min-capacity", 0, "only providers with at least this capacity")
 	flags.Var(newListValue(&filter.ExcludedProviders, record.ParsePublicKey), "exclude-id", "omit the provider with this `ID` (repeatable)")
 	flags.Var(newListValue(&filter.Issuers, record.ParsePublicKey), "issuer", "only providers endorsed by the issuer with this `ID` (repeatable: one suffices)")

@@ -25,7 +25,7 @@ func newListCommand() *cobra.Command {
 	command.Flags().BoolVar(&f.query.AllowPartial, "allow-partial", false, "print a partial listing instead of refusing")
 	command.Flags().StringVar(&f.providerID, "id", "", "look up only the provider with this `ID`")
 	registerFilterFlags(command, &f.query.Filter)
-	for _, name := range []string{"allow-partial", "tag", "exclude-tag", "min-capacity", "exclude-id", "issuer"} {
+	for _, name := range []string{"allow-partial", "tag", "exclude-tag", "any-tag", "reachable", "min-capacity", "exclude-id", "issuer"} {
 		command.MarkFlagsMutuallyExclusive("id", name)
 	}
 	return command

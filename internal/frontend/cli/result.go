@@ -10,11 +10,11 @@ import (
 	"example.com/cohortnet/internal/frontend/api"
 )
 
-func formatProviders(text *textBuilder, providers []api.Provider) {
+func formatProviders(text *textBuilder, heading string, providers []api.Provider) {
 	if len(providers) == 0 {
 		return
 	}
-	text.addRow("PROVIDER", "SHARD", "CAPACITY", "EXPIRES", "ADDRESSES", "TAGS")
+	text.addRow(heading, "SHARD", "CAPACITY", "EXPIRES", "ADDRESSES", "TAGS")
 	for _, provider := range providers {
 		text.addRow(provider.ProviderID, formatPrefix(provider.Shard), provider.Capacity,
 			formatTime(provider.ExpiresAt), formatList(provider.Addresses), formatList(provider.Tags))
@@ -23,7 +23,8 @@ func formatProviders(text *textBuilder, providers []api.Provider) {
 }
 
 func formatResult(text *textBuilder, result *api.Result) {
-	formatProviders(text, result.Providers)
+	formatProviders(text, "PROVIDER", result.Providers)
+	formatProviders(text, "RESERVE", result.Reserves)
 	text.addLine("%s: %d of %s", result.Status, len(result.Providers), formatSnapshot(&result.Topic))
 }
 

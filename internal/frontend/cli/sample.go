@@ -24,13 +24,20 @@ Exit code: 0 complete, 3 partial, 4 refused, 2 usage error, 1 other failure.`,
 		Example: `  cohortnet sample transcode-av1 --count 50
   cohortnet sample transcode-av1 --genesis genesis.json --tag gpu --proof proof.json`,
 	}, f.run)
-	f.validateFlags = func() error { return seeker.SampleOptions{Count: f.query.Count, Filter: f.query.Filter}.Validate() }
+	f.validateFlags = func() error {
+		options := seeker.SampleOptions{Count: f.query.Count, Filter: f.query.Filter}
+		if f.query.ResumeToken == "" { // The node compares those of a resumed lookup with the original ones.
+			options.Options = f.query.Options
+		}
+		return options.Validate()
+	}
 	flags := command.Flags()
 	flags.IntVar(&f.query.Count, "count", api.DefaultSampleCount, "number of providers")
 	flags.BoolVar(&f.query.AllowPartial, "allow-partial", false, "print a partial sample instead of refusing; it states whether its bias is bounded")
 	flags.StringVar(&f.proofPath, "proof", "", "write the proof of a complete sample to this `file`, for 'cohortnet verify'")
 	flags.StringVar(&f.query.ResumeToken, "resume", "", "continue the failed lookup with this `token` on its snapshot and ranks, with its --count and --allow-partial")
 	flags.BoolVar(&f.query.IncludeTrace, "trace", false, "print the time of each phase of the lookup, and its calls and bytes")
+	registerOptionFlags(command, &f.query.Options)
 	registerFilterFlags(command, &f.query.Filter)
 	command.MarkFlagsMutuallyExclusive("resume", "genesis")
 	return command
@@ -73,6 +80,8 @@ func (f *sampleFlags) printSample(command *cobra.Command, result *api.Result) er
 	}
 	if len(result.Providers) < f.query.Count && f.query.ResumeToken == "" {
 		command.PrintErrf("The sample is smaller than --count=%d because no further provider matches.\n", f.query.Count)
+	} else if len(result.Reserves) < f.query.ReserveCount {
+		command.PrintErrf("The sample has fewer reserves than --reserve-count=%d because no further provider matches.\n", f.query.ReserveCount)
 	}
 	return nil
 }

@@ -18,13 +18,14 @@ func newSnapshotCommand() *cobra.Command {
 	command := f.bindTopicCommand(&cobra.Command{
 		Use:   "snapshot TOPIC",
 		Short: "Download a whole topic, for a draw that its organizer cannot influence",
-		Long: `Download all records of a topic, and print a digest that commits to them, to --count and to the
-filters. Publish the digest together with the source of a seed that does not exist yet, such as a
+		Long: `Download all records of a topic, and print a digest that commits to them, to the counts, the limits
+and the filters. Publish the digest together with the source of a seed that does not exist yet, such as a
 future round of a randomness beacon. When the seed appears, run 'cohortnet draw'.`,
 		Example: "  cohortnet snapshot verify-proofs --count 50 --output snapshot.json",
 	}, f.run)
 	command.Flags().IntVar(&f.rules.Count, "count", api.DefaultSampleCount, "number of providers in the draw")
 	command.Flags().StringVar(&f.outputPath, "output", "", "snapshot `file` to create (required)")
+	registerOptionFlags(command, &f.rules.Options)
 	registerFilterFlags(command, &f.rules.Filter)
 	cobra.CheckErr(command.MarkFlagRequired("output"))
 	return command

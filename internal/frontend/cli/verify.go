@@ -72,6 +72,9 @@ func formatVerification(text *textBuilder, v *api.Verification) {
 	for _, id := range v.Providers {
 		text.addLine("%s", id)
 	}
+	for i, id := range v.Reserves {
+		text.addLine("reserve %d: %s", i+1, id)
+	}
 	text.addRow()
 	text.addLine("valid %s, certified by %d cohort members", v.Kind, v.SignerCount)
 	formatClaims(text, &v.Document)

@@ -62,11 +62,14 @@ paths:
   /v1/topics/{topic}/sample:
     get:
       operationId: sample
-      summary: Draw matching providers uniformly, without replacement
-      description: A complete sample has fewer than `count` providers only if no more match.
+      summary: Draw matching providers without replacement
+      description: It is uniform without `weight_cap` and `max_per_operator`. A complete sample has fewer than `count` providers only if no more match.
       parameters:
         - $ref: "#/components/parameters/topic"
         - $ref: "#/components/parameters/count"
+        - $ref: "#/components/parameters/reserve_count"
+        - $ref: "#/components/parameters/weight_cap"
+        - $ref: "#/components/parameters/max_per_operator"
         - $ref: "#/components/parameters/allow_partial"
         - name: proof
           in: query
@@ -80,11 +83,13 @@ paths:
           in: query
           description: >-
             The `resume_token` of a refused or partial sample. The lookup continues with its
-            original snapshot, ranks and parameters. A filter, a `count` or `proof=true` that differs from the
+            original snapshot, ranks and parameters. A filter, an option, a `count` or `proof=true` that differs from the
             original is an error, and `allow_partial=false` refuses a partial result.
           schema: { type: string }
         - $ref: "#/components/parameters/tag"
         - $ref: "#/components/parameters/exclude_tag"
+        - $ref: "#/components/parameters/any_tag"
+        - $ref: "#/components/parameters/reachable"
         - $ref: "#/components/parameters/min_capacity"
         - $ref: "#/components/parameters/exclude_id"
         - $ref: "#/components/parameters/issuer"
@@ -104,6 +109,8 @@ paths:
         - $ref: "#/components/parameters/allow_partial"
         - $ref: "#/components/parameters/tag"
         - $ref: "#/components/parameters/exclude_tag"
+        - $ref: "#/components/parameters/any_tag"
+        - $ref: "#/components/parameters/reachable"
         - $ref: "#/components/parameters/min_capacity"
         - $ref: "#/components/parameters/exclude_id"
         - $ref: "#/components/parameters/issuer"
@@ -126,12 +133,17 @@ paths:
   /v1/topics/{topic}/snapshot:
     get:
       operationId: downloadSnapshot
-      summary: Download all records, committed to the count and filter of a later draw
+      summary: Download all records, committed to the rules of a later draw
       parameters:
         - $ref: "#/components/parameters/topic"
         - $ref: "#/components/parameters/count"
+        - $ref: "#/components/parameters/reserve_count"
+        - $ref: "#/components/parameters/weight_cap"
+        - $ref: "#/components/parameters/max_per_operator"
         - $ref: "#/components/parameters/tag"
         - $ref: "#/components/parameters/exclude_tag"
+        - $ref: "#/components/parameters/any_tag"
+        - $ref: "#/components/parameters/reachable"
         - $ref: "#/components/parameters/min_capacity"
         - $ref: "#/components/parameters/exclude_id"
         - $ref: "#/components/parameters/issuer"
@@ -149,6 +161,8 @@ paths:
         - $ref: "#/components/parameters/topic"
         - $ref: "#/components/parameters/tag"
         - $ref: "#/components/parameters/exclude_tag"
+        - $ref: "#/components/parameters/any_tag"
+        - $ref: "#/components/parameters/reachable"
         - $ref: "#/components/parameters/min_capacity"
         - $ref: "#/components/parameters/exclude_id"
         - $ref: "#/components/parameters/issuer"
@@ -303,6 +317,21 @@ components:
       schema: { type: string, minLength: 1 }
     count:
       { name: count, in: query, description: The number of providers., schema: { type: integer, minimum: 1, default: 50 } }
+    reserve_count:
+      name: reserve_count
+      in: query
+      description: Add `reserves`, the next providers of the same random order. It does not change `providers`.
+      schema: { type: integer, minimum: 0, default: 0 }
+    weight_cap:
+      name: weight_cap
+      in: query
+      description: Draw in turn, with probabilities in proportion to min(capacity, `weight_cap`). A capacity of 0 is never drawn.
+      schema: { type: integer, minimum: 1 }
+    max_per_operator:
+      name: max_per_operator
+      in: query
+      description: With `issuer`, the most providers and reserves for each operator name. An issuer's unnamed endorsements are one operator.
+      schema: { type: integer, minimum: 1 }
     allow_partial:
       name: allow_partial
       in: query
@@ -312,6 +341,13 @@ components:
       { name: tag, in: query, description: Require all of these tags., schema: { $ref: "#/components/schemas/Strings" } }
     exclude_tag:
       { name: exclude_tag, in: query, description: Require none of these tags., schema: { $ref: "#/components/schemas/Strings" } }
+    any_tag:
+      name: any_tag
+      in: query
+      description: Require at least one of these tags.
+      schema: { type: array, maxItems: 32, items: { type: string, minLength: 1, maxLength: 64 } }
+    reachable:
+      { name: reachable, in: query, description: "If true, require a `reachable` provider.", schema: { type: boolean, default: false } }
     min_capacity:
       { name: min_capacity, in: query, description: Require at least this capacity., schema: { type: integer, minimum: 0 } }
     exclude_id:
@@ -421,6 +457,7 @@ components:
         seed: { type: string }
         checked_at: { $ref: "#/components/schemas/Time" }
         providers: { $ref: "#/components/schemas/PeerIDs" }
+        reserves: { $ref: "#/components/schemas/PeerIDs" }
         population: { type: integer }
         signer_count: { type: integer }
         expires_at: { $ref: "#/components/schemas/Time" }
@@ -468,6 +505,7 @@ components:
           required: [providers]
           properties:
             providers: { type: array, items: { $ref: "#/components/schemas/Provider" } }
+            reserves: { type: array, items: { $ref: "#/components/schemas/Provider" }, description: "With `reserve_count`, in the order of use." }
             next_cursor: { type: string }
             resume_token: { type: string }
             proof: { $ref: "#/components/schemas/Document" }
@@ -546,11 +584,12 @@ components:
         network: { type: string }
         topic: { type: string }
         snapshot_time: { $ref: "#/components/schemas/Time" }
-        rules: { type: object, additionalProperties: true, description: The count and the filter. }
+        rules: { type: object, additionalProperties: true, description: "The count, the options and the filter." }
         digest: { type: string, description: Commits to the snapshot and the rules. }
         seed: { type: string }
         checked_at: { $ref: "#/components/schemas/Time" }
         providers: { $ref: "#/components/schemas/PeerIDs" }
+        reserves: { $ref: "#/components/schemas/PeerIDs" }
         evidence: { type: string, format: byte }
         tag_evidence: { type: string, format: byte, description: "In a sample with a tag condition, the certified ranks of each tag." }
 

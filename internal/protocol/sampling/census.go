@@ -32,12 +32,12 @@ func (s *Sampler) drawFromCensus(timestamp int64, getRecord RecordSource) (selec
 					continue
 				}
 			}
-			candidates[shard] = append(candidates[shard], Selection{Position{shard, rank}, held})
+			candidates[shard] = append(candidates[shard], Selection{Position: Position{shard, rank}, Record: held})
 			liveCounts[shard]++
 		}
 	}
 	sequence := NewSequence(s.query.Seed, liveCounts, s.query.Count)
-	for drawnCount := 0; drawnCount < s.query.Count; {
+	for drawnCount := 0; drawnCount < s.query.Count+s.query.ReserveCount; {
 		position, ok := sequence.Next()
 		if !ok {
 			break
@@ -46,6 +46,7 @@ func (s *Sampler) drawFromCensus(timestamp int64, getRecord RecordSource) (selec
 		case slices.Contains(missing, selection.Position):
 			drawnCount++
 		case selection.Record.IsLive(timestamp):
+			selection.IsReserve = drawnCount >= s.query.Count
 			drawnCount++
 			selections = append(selections, selection)
 		default:

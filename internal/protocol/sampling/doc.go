@@ -5,6 +5,7 @@
 // records, and the sample is the first Query.Count records of that permutation
 // that are unexpired and match the filter. Nothing that a server does after the
 // snapshot is pinned can therefore change the sample; a server can only delay it.
+// [Options] add reserves, reorder the permutation by weight, and limit each operator; spec/sampling.md has the rules.
 // [NewPartialSampler] bounds each provider's chance in a snapshot that is not complete.
 //
 // The package performs no I/O and verifies no proof.

@@ -32,3 +32,21 @@ func (g *generator) drawBelow(bound uint64) uint64 {
 		}
 	}
 }
+
+// exponentialFractionBits is the precision of drawExponential. A value of 256 or more has probability e^-256.
+const exponentialFractionBits = 56
+
+// drawExponential returns an exponential variate of mean 1, in units of 2^-exponentialFractionBits. It uses von Neumann's
+// method (1951), which needs only comparisons, so every platform gets the same result. That takes 4.3 words on average.
+func (g *generator) drawExponential() uint64 {
+	for integerPart := uint64(0); ; integerPart++ {
+		// The descending run that starts with fraction has an odd length with probability e^-fraction.
+		fraction, isOdd := g.stream.Uint64(), true
+		for last, next := fraction, g.stream.Uint64(); next < last; last, next = next, g.stream.Uint64() {
+			isOdd = !isOdd
+		}
+		if isOdd {
+			return integerPart<<exponentialFractionBits | fraction>>(64-exponentialFractionBits)
+		}
+	}
+}

@@ -37,7 +37,10 @@ func NewPartialSampler(query Query) *Sampler {
 			shardCounts[i] = uint64(query.Shards[i].Count)
 		}
 	}
-	query.Count = scaleCount(query.Seed, query.Count, snapshot.ComputeReportedWidth(query.Shards))
+	width := snapshot.ComputeReportedWidth(query.Shards)
+	slotCount := scaleCount(query.Seed, query.Count+query.ReserveCount, width)
+	query.Count = scaleCount(query.Seed, query.Count, width)
+	query.ReserveCount = slotCount - query.Count
 	query.UsesCertifiedCounts = true // A census would read every record, although no lapsed one leaves the sequence.
 	sampler := NewSampler(query, shardCounts)
 	sampler.isPartial = true
@@ -70,5 +73,5 @@ func (f *Filter) MayBeRenewed(candidate record.Record, certifiedAt, timestamp in
 // CountMatches returns the number of held records that counted toward the sample size in the last Draw, and that size.
 // The result is valid only for a sampler without a census.
 func (s *Sampler) CountMatches() (matchCount, sampleSize int) {
-	return len(s.selections) + s.keptCount, s.query.Count
+	return len(s.selections) + s.keptCount, s.query.Count + s.query.ReserveCount
 }

@@ -29,11 +29,14 @@ func NewSample(topic string, sample *seeker.Result) *Document {
 	for i, shard := range transcript.Proofs {
 		openings[i] = rankOpening{Shard: shard.Shard, Ranks: shard.Ranks, Proof: shard.Proof}
 	}
-	providerIDs := make([]string, len(sample.Providers))
-	for i, provider := range sample.Providers {
-		providerIDs[i] = provider.Record.Provider().String()
+	listIDs := func(providers []seeker.Provider) (ids []string) {
+		for _, provider := range providers {
+			ids = append(ids, provider.Record.Provider().String())
+		}
+		return ids
 	}
-	document := buildSample(topic, newChain(transcript.Pin), transcript.Query, transcript.CheckedAt, openings, providerIDs)
+	document := buildSample(topic, newChain(transcript.Pin), transcript.Query, transcript.CheckedAt, openings, listIDs(sample.Providers))
+	document.Reserves = listIDs(sample.Reserves)
 	if tagRanks := transcript.Query.TagRanks; len(tagRanks) > 0 {
 		document.TagEvidence = codec.Encode(tagRanks)
 	}
@@ -56,7 +59,7 @@ func buildReceipt(topic string, chain *trustChain, key snapshot.KeyProof, provid
 }
 
 func buildSample(topic string, chain *trustChain, query sampling.Query, checkedAt int64, openings []rankOpening, providerIDs []string) *Document {
-	document := newDocument(KindSample, topic, chain, &Rules{Count: query.Count, Filter: query.Filter}, openings)
+	document := newDocument(KindSample, topic, chain, &Rules{Count: query.Count, Options: query.Options, Filter: query.Filter}, openings)
 	document.Seed = hex.EncodeToString(query.Seed[:])
 	document.CheckedAt = time.UnixMilli(checkedAt).UTC()
 	document.Providers = providerIDs
@@ -86,7 +89,8 @@ func Draw(genesis *epoch.Genesis, source *Document, publicSeed string) (*Documen
 	shards := report.shards
 	examinedRanks := make([][]uint32, len(shards))
 	shardCounts, _ := report.chain.countProviders()
-	query := source.Rules.buildQuery(deriveSeed(source.Digest, publicSeed))
+	query := source.Rules.buildQuery(report.chain.deriveSeed(*source.Rules, publicSeed))
+	query.Shards = report.chain.Index.ListEntries()
 	selections, _ := sampling.Draw(query, shardCounts, report.chain.getSnapshotTime(), func(position sampling.Position) (record.Record, bool) {
 		examinedRanks[position.Shard] = append(examinedRanks[position.Shard], uint32(position.Rank))
 		return shards[position.Shard].GetByRank(uint32(position.Rank)).Value.Record, true
@@ -97,7 +101,7 @@ func Draw(genesis *epoch.Genesis, source *Document, publicSeed string) (*Documen
 	}
 	document := newDocument(KindDraw, source.Topic, report.chain, source.Rules, openings)
 	document.Seed = publicSeed
-	document.Providers = listProviderIDs(selections)
+	document.setSelections(selections)
 	return document, nil
 }
 
@@ -107,6 +111,7 @@ func openRanks(shards []snapshot.Shard, ranksByShard [][]uint32) (openings []ran
 			continue
 		}
 		slices.Sort(ranks)
+		ranks = slices.Compact(ranks)
 		rankProof, err := shards[index].ProveRanks(ranks)
 		if err != nil {
 			return nil, err

@@ -28,7 +28,7 @@ const (
 	Format = "cohortnet/proof/1"
 	// MaxLength, in bytes, fits a snapshot of more than a million typical records.
 	MaxLength = 1 << 29
-	// MaxCount is the largest Rules.Count.
+	// MaxCount is the limit on Rules.Count plus Rules.ReserveCount.
 	MaxCount = 100_000
 )
 
@@ -63,7 +63,9 @@ type Document struct {
 	CheckedAt time.Time `json:"checked_at,omitzero"`
 	// Providers holds the selected provider IDs in the order of selection, or the one of a receipt.
 	Providers []string `json:"providers,omitempty"`
-	Evidence  []byte   `json:"evidence,omitempty"`
+	// Reserves continues the order of Providers, for up to Rules.ReserveCount more.
+	Reserves []string `json:"reserves,omitempty"`
+	Evidence []byte   `json:"evidence,omitempty"`
 	// TagEvidence shows that the filter rejects the ranks which a sample skipped.
 	TagEvidence []byte `json:"tag_evidence,omitempty"`
 }
@@ -99,21 +101,17 @@ func (d *Document) CountShortfall() int {
 // Rules are the inputs of a selection other than the snapshot and the seed. They are part of the
 // digest, because an organizer who could choose them after seeing the seed could try many selections.
 type Rules struct {
-	Count  int             `json:"count"`
+	Count int `json:"count"`
+	sampling.Options
 	Filter sampling.Filter `json:"filter,omitzero"`
 }
 
 // Validate checks that r can be stored in a document.
-func (r *Rules) Validate() error {
-	if r.Count < 1 || r.Count > MaxCount {
-		return fmt.Errorf("%w: count=%d, expected 1 to %d", codec.ErrMalformed, r.Count, MaxCount)
-	}
-	return r.Filter.Validate()
-}
+func (r *Rules) Validate() error { return r.ValidateFor(r.Count, MaxCount, &r.Filter) }
 
 // buildQuery uses the certified counts, because a draw judges leases at the snapshot's time, when none has lapsed.
 func (r *Rules) buildQuery(seed sampling.Seed) sampling.Query {
-	return sampling.Query{Seed: seed, Count: r.Count, Filter: r.Filter, UsesCertifiedCounts: true}
+	return sampling.Query{Seed: seed, Count: r.Count, Options: r.Options, Filter: r.Filter.WithCache(), UsesCertifiedCounts: true}
 }
 
 // Parse decodes a document without verifying it.

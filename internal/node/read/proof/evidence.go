@@ -55,10 +55,14 @@ func (a *trustChain) deriveClaims(kind Kind, topic string, rules *Rules) *Docume
 		Rules:        rules,
 	}
 	if rules != nil {
-		digest := codec.ComputeDigest("cohortnet/draw-commitment/1", network[:], &a.Index.Certificate.Checkpoint, &a.Index.Summary, rules)
-		document.Digest = hex.EncodeToString(digest[:])
+		document.Digest = a.computeDigest(rules)
 	}
 	return document
+}
+
+func (a *trustChain) computeDigest(rules *Rules) string {
+	digest := codec.ComputeDigest("cohortnet/draw-commitment/1", a.Header.Header.Network[:], &a.Index.Certificate.Checkpoint, &a.Index.Summary, rules)
+	return hex.EncodeToString(digest[:])
 }
 
 // resolveCohort verifies the header, and the descriptor of the cohort that the certificate names.
@@ -110,9 +114,19 @@ func (a *trustChain) countProviders() (shardCounts []uint64, population uint64) 
 	return shardCounts, population
 }
 
-// deriveSeed includes digest, so that draws which share a public seed are independent.
-func deriveSeed(digest, publicSeed string) sampling.Seed {
-	return codec.ComputeDigest("cohortnet/draw-seed/1", digest, publicSeed)
+// deriveSeed includes the digest, so that draws which share a public seed are independent.
+// It omits rules.ReserveCount, so that more reserves extend a draw and reorder nothing.
+func (a *trustChain) deriveSeed(rules Rules, publicSeed string) sampling.Seed {
+	rules.ReserveCount = 0
+	return codec.ComputeDigest("cohortnet/draw-seed/1", a.computeDigest(&rules), publicSeed)
+}
+
+// setSelections sets d.Providers and d.Reserves from the result of a draw.
+func (d *Document) setSelections(selections []sampling.Selection) {
+	members, reserves := sampling.SplitReserves(selections)
+	if d.Providers, d.Reserves = listProviderIDs(members), nil; len(reserves) > 0 {
+		d.Reserves = listProviderIDs(reserves)
+	}
 }
 
 func listProviderIDs(selections []sampling.Selection) []string {

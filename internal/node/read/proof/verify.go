@@ -1,6 +1,7 @@
 package proof
 
 import (
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -20,7 +21,7 @@ const MaxCheckDelay = time.Minute
 
 // Report holds what a valid document establishes besides its claims.
 type Report struct {
-	// Records holds the record of each of Document.Providers, or all live records of a snapshot.
+	// Records holds the record of each of Document.Providers and Document.Reserves, or all live records of a snapshot.
 	Records []record.Record
 	// Population and ShardCount describe the topic, or the one shard of a receipt.
 	Population uint64
@@ -165,7 +166,7 @@ func (v *verifier) verifySelection() (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	seed, checkedAt, err := v.resolveInputs(report.claims)
+	seed, checkedAt, err := v.resolveInputs(report.chain, report.claims)
 	if err != nil {
 		return nil, err
 	}
@@ -176,14 +177,14 @@ func (v *verifier) verifySelection() (*Report, error) {
 	}
 	query := v.document.Rules.buildQuery(seed)
 	query.Shards = entries
-	if query.TagRanks, err = verifyTagEvidence(&report.chain.Index, v.document.TagEvidence); err != nil {
+	if query.TagRanks, err = verifyTagEvidence(&report.chain.Index, v.document.TagEvidence, record.MaxTagCount+len(query.Filter.AnyTags)); err != nil {
 		return nil, err
 	}
 	shardCounts, _ := report.chain.countProviders()
 	lapses := &lapseCheck{header: &report.chain.Header.Header, entries: entries, filter: query.Filter, checkedAt: checkedAt.UnixMilli(), getRecord: getRecord}
 	selections, missing := lapses.drawSample(query, shardCounts)
 	// Stored samples exist for both values of UsesCertifiedCounts. The choice gives a seeker nothing, since it chose the seed.
-	if v.document.Kind == KindSample && (lapses.err != nil || !slices.Equal(listProviderIDs(selections), v.document.Providers)) {
+	if v.document.Kind == KindSample && (lapses.err != nil || len(missing) > 0 || !slices.Equal(listProviderIDs(selections), slices.Concat(v.document.Providers, v.document.Reserves))) {
 		query.UsesCertifiedCounts = false
 		selections, missing = lapses.drawSample(query, shardCounts)
 	}
@@ -196,7 +197,7 @@ func (v *verifier) verifySelection() (*Report, error) {
 	for _, selection := range selections {
 		report.Records = append(report.Records, selection.Record)
 	}
-	report.claims.Providers = listProviderIDs(selections)
+	report.claims.setSelections(selections)
 	return report, nil
 }
 
@@ -239,10 +240,10 @@ func (c *lapseCheck) examineRecord(position sampling.Position) {
 }
 
 // resolveInputs returns the seed and the lease time of a selection, and copies their sources to claims.
-func (v *verifier) resolveInputs(claims *Document) (seed sampling.Seed, checkedAt time.Time, _ error) {
+func (v *verifier) resolveInputs(chain *trustChain, claims *Document) (seed sampling.Seed, checkedAt time.Time, _ error) {
 	claims.Seed = v.document.Seed
 	if claims.Kind == KindDraw {
-		return deriveSeed(claims.Digest, claims.Seed), claims.SnapshotTime, nil
+		return chain.deriveSeed(*claims.Rules, claims.Seed), claims.SnapshotTime, nil
 	}
 	claims.CheckedAt = v.document.CheckedAt
 	if delay := claims.CheckedAt.Sub(claims.SnapshotTime); delay < -2*epoch.ClockAllowance*time.Millisecond || delay > MaxCheckDelay {
@@ -255,7 +256,7 @@ func (v *verifier) resolveInputs(claims *Document) (seed sampling.Seed, checkedA
 	return sampling.Seed(decoded), claims.CheckedAt, nil
 }
 
-func verifyTagEvidence(index *snapshot.IndexProof, encoded []byte) (tagRanks []snapshot.TagRanks, _ error) {
+func verifyTagEvidence(index *snapshot.IndexProof, encoded []byte, maxTagCount int) (tagRanks []snapshot.TagRanks, _ error) {
 	if len(encoded) == 0 {
 		return nil, nil
 	}
@@ -265,8 +266,8 @@ func verifyTagEvidence(index *snapshot.IndexProof, encoded []byte) (tagRanks []s
 	if err := codec.Decode(encoded, &tagRanks); err != nil {
 		return nil, err
 	}
-	if len(tagRanks) > record.MaxTagCount {
-		return nil, fmt.Errorf("tag_evidence has %d tags, limit is %d", len(tagRanks), record.MaxTagCount)
+	if len(tagRanks) > maxTagCount {
+		return nil, fmt.Errorf("tag_evidence has %d tags, limit is %d", len(tagRanks), maxTagCount)
 	}
 	for i := range tagRanks {
 		if err := tagRanks[i].Verify(index.ListEntries()); err != nil {
@@ -308,14 +309,20 @@ func compareClaims(claimed, derived *Document) error {
 		{"digest", claimed.Digest, derived.Digest},
 		{"seed", claimed.Seed, derived.Seed},
 		{"len(providers)", len(claimed.Providers), len(derived.Providers)},
+		{"len(reserves)", len(claimed.Reserves), len(derived.Reserves)},
 	} {
 		if field.claimed != field.derived {
 			return fmt.Errorf("%s=%.80q, but the evidence gives %v", field.name, fmt.Sprint(field.claimed), field.derived)
 		}
 	}
-	for i, id := range derived.Providers {
-		if claimed.Providers[i] != id {
-			return fmt.Errorf("providers[%d]=%.64q, but the evidence gives %s", i, claimed.Providers[i], id)
+	return cmp.Or(compareIDs("providers", claimed.Providers, derived.Providers), compareIDs("reserves", claimed.Reserves, derived.Reserves))
+}
+
+// compareIDs compares two lists of equal length. name is their field.
+func compareIDs(name string, claimed, derived []string) error {
+	for i, id := range derived {
+		if claimed[i] != id {
+			return fmt.Errorf("%s[%d]=%.64q, but the evidence gives %s", name, i, claimed[i], id)
 		}
 	}
 	return nil

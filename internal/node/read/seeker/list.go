@@ -188,10 +188,11 @@ func findLastPosition(page []fetch.Selection) (last sampling.Position, exists bo
 // removeExcludedRanks removes the ranks that filter is proven to reject. The page's last rank stays, as its cursor.
 func removeExcludedRanks(page []fetch.Selection, filter *sampling.Filter, tagRanks []snapshot.TagRanks) {
 	last, _ := findLastPosition(page)
+	rankFilter := filter.NewRankFilter(tagRanks)
 	for i, selection := range page {
 		page[i].Ranks = slices.DeleteFunc(selection.Ranks, func(rank uint32) bool {
 			position := sampling.Position{Shard: selection.Shard, Rank: uint64(rank)}
-			return position != last && filter.Excludes(tagRanks, position)
+			return position != last && rankFilter.Excludes(position)
 		})
 	}
 }
@@ -221,5 +222,5 @@ func (s *Seeker) addAccepted(ctx context.Context, result *Result, selections []s
 			return !filter.Accepts(selection.Record, result.CheckedAt)
 		})
 	}
-	verifier.addProviders(result, selections)
+	result.Providers = verifier.listProviders(result, selections)
 }

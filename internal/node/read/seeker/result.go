@@ -30,14 +30,15 @@ type Reason string
 
 // Values of Fault.Reason.
 const (
-	ReasonNoHeader    Reason = "no_header"   // no peer supplied the current cohort assignment
-	ReasonClock       Reason = "clock"       // the local clock could not be verified
-	ReasonNoSnapshot  Reason = "no_snapshot" // no server supplied a certified snapshot
-	ReasonStale       Reason = "stale"       // the shard's last certificate is too old
-	ReasonIncomplete  Reason = "incomplete"  // the shard may lack saved registrations
-	ReasonUnavailable Reason = "unavailable" // no server supplied the drawn records
-	ReasonOverloaded  Reason = "overloaded"  // as unavailable, and the last server reported overload
-	ReasonInvalid     Reason = "invalid"     // a corrupt cohort certified a forged record
+	ReasonNoHeader    Reason = "no_header"    // no peer supplied the current cohort assignment
+	ReasonClock       Reason = "clock"        // the local clock could not be verified
+	ReasonNoSnapshot  Reason = "no_snapshot"  // no server supplied a certified snapshot
+	ReasonStale       Reason = "stale"        // the shard's last certificate is too old
+	ReasonIncomplete  Reason = "incomplete"   // the shard may lack saved registrations
+	ReasonUnavailable Reason = "unavailable"  // no server supplied the drawn records
+	ReasonOverloaded  Reason = "overloaded"   // as unavailable, and the last server reported overload
+	ReasonInvalid     Reason = "invalid"      // a corrupt cohort certified a forged record
+	ReasonRareMatches Reason = "rare_matches" // the sample would have to read most of a large topic
 )
 
 // Fault explains why the providers under Prefix may be missing or outdated.
@@ -85,6 +86,8 @@ type Shard struct {
 type Result struct {
 	Status    Status
 	Providers []Provider
+	// Reserves continue the order of a sample's Providers. It is nil without SampleOptions.ReserveCount.
+	Reserves []Provider
 	// Shards lists every leaf shard, including empty ones, and Population is the sum of their counts.
 	// FindProvider lists only the shard that it read.
 	Shards     []Shard
@@ -119,7 +122,7 @@ type Result struct {
 
 	// covered is Pin.Shards after sampling.ListCoveredShards.
 	covered []snapshot.ManifestEntry
-	// isFiltered is set for a sample with a filter.
+	// isFiltered is set for a sample with a filter or weights.
 	isFiltered bool
 }
 
@@ -166,12 +169,12 @@ func (r *Result) addLapse(shard int, examined record.Record, filter *sampling.Fi
 }
 
 // drawSample draws from sampler at r.CheckedAt, and calls addLapse for each record that the draw skips.
-func (r *Result) drawSample(sampler *sampling.Sampler, getRecord sampling.RecordSource, filter *sampling.Filter) ([]sampling.Selection, []sampling.Position) {
-	r.isFiltered = !filter.IsEmpty()
+func (r *Result) drawSample(sampler *sampling.Sampler, getRecord sampling.RecordSource, query *sampling.Query) ([]sampling.Selection, []sampling.Position) {
+	r.isFiltered = !query.IsUnconditional()
 	selections, missing := sampler.Draw(r.CheckedAt, getRecord, 0)
 	for _, position := range sampler.ListSkipped() {
 		skipped, _ := getRecord(position)
-		r.addLapse(position.Shard, skipped, filter)
+		r.addLapse(position.Shard, skipped, &query.Filter)
 	}
 	return selections, missing
 }

@@ -60,15 +60,16 @@ func (v recordVerifier) verifyBatch(batch []sampling.Selection) {
 	}
 }
 
-// addProviders adds each of selections, which must all have an outcome, to result as a provider or a fault.
-func (v recordVerifier) addProviders(result *Result, selections []sampling.Selection) {
-	result.Providers = make([]Provider, 0, len(selections))
+// listProviders returns the valid ones of selections, which must all have an outcome, and adds a fault to result for each other one.
+func (v recordVerifier) listProviders(result *Result, selections []sampling.Selection) []Provider {
+	providers := make([]Provider, 0, len(selections))
 	for _, selection := range selections {
 		prefix := v.pin.Shards[selection.Position.Shard].Prefix
 		if outcome := v.outcomes[selection.Position]; outcome.err == nil {
-			result.Providers = append(result.Providers, Provider{outcome.record, prefix})
+			providers = append(providers, Provider{outcome.record, prefix})
 		} else {
 			result.addFault(newFault(prefix, outcome.err))
 		}
 	}
+	return providers
 }
