@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -46,6 +47,7 @@ func checkRestart(t *testing.T, releasedCommit string) {
 	n, providerIDs, expected := startReleasedNetwork(t, releasedCommit)
 	n.stopProcesses()
 
+	releasedBinaryPath := n.binaryPath
 	n.binaryPath = buildBinary(t, "../..")
 	restartedAt := time.Now()
 	if restartedIDs := n.startProcesses(returningCount); !slices.Equal(restartedIDs, providerIDs[:returningCount]) {
@@ -59,6 +61,21 @@ func checkRestart(t *testing.T, releasedCommit string) {
 	t.Logf("lookups were complete %v after the restart", time.Since(restartedAt).Round(100*time.Millisecond))
 	n.run("advertise", splitTopic, n.getAPIFlag(withdrawnNodeIndex), "--receipt", n.getPath("documents/registration.json"))
 	checkDocuments(t, n.binaryPath, n.directory)
+	n.checkOptionsAreRefused(releasedBinaryPath)
+}
+
+// checkOptionsAreRefused checks that releasedBinaryPath does not verify a proof with a sampling option that it lacks.
+func (n *processNetwork) checkOptionsAreRefused(releasedBinaryPath string) {
+	for index, flags := range [][]string{
+		{"--reserve-count=1"}, {"--weight-cap=1"}, {"--any-tag=gpu"}, {"--reachable"}, {"--max-per-operator=1", "--issuer", n.waitForListing(smallTopic).listProviderIDs()[0]},
+	} {
+		proofPath := n.getPath("option-%d.json", index)
+		n.runUntilSuccess(append([]string{"sample", smallTopic, n.getAPIFlag(0), "--count=1", "--proof", proofPath}, flags...)...)
+		n.run("verify", proofPath, n.getGenesisFlag())
+		if _, err := runCommand(n.t, releasedBinaryPath, "verify", proofPath, n.getGenesisFlag()); err == nil || !strings.Contains(err.Error(), "unknown field") {
+			n.t.Errorf("flags=%v: err=%v, expected the refusal of an unknown field", flags, err)
+		}
+	}
 }
 
 func (n *processNetwork) registerProviders() {
