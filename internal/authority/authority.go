@@ -67,25 +67,28 @@ type Config struct {
 
 // Authority is a running authority.
 type Authority struct {
-	config      Config
-	signer      *ledger.Signer
-	key         record.PublicKey
-	cookieKey   cookieKey
-	engine      Engine
-	claims      *claimQueue
-	presence    *presenceTable
-	activity    *activityTable
-	runs        *runTable
-	publisher   *publisher
-	offers      *offerSender
-	history     *historyGuard
-	description epoch.Authority
-	hostnames   *hostname.Table
-	reviews     atomic.Pointer[reviewList]
-	ballot      ballotProgress
-	resources   []io.Closer
-	cancel      context.CancelFunc
-	goroutines  sync.WaitGroup
+	config    Config
+	signer    *ledger.Signer
+	key       record.PublicKey
+	cookieKey cookieKey
+	tokenKey  tokenKey
+	engine    Engine
+	claims    *claimQueue
+	presence  *presenceTable
+	activity  *activityTable
+	runs      *runTable
+	// providerRuns replaces runs in a sampled network, whose providers check in less often.
+	providerRuns *runTable
+	publisher    *publisher
+	offers       *offerSender
+	history      *historyGuard
+	description  epoch.Authority
+	hostnames    *hostname.Table
+	reviews      atomic.Pointer[reviewList]
+	ballot       ballotProgress
+	resources    []io.Closer
+	cancel       context.CancelFunc
+	goroutines   sync.WaitGroup
 
 	reservations ledger.Reservations
 }
@@ -102,6 +105,7 @@ func Start(config Config) (*Authority, error) {
 		config:    config,
 		signer:    config.Secret.deriveSigner(),
 		cookieKey: generateCookieKey(),
+		tokenKey:  deriveTokenKey(config.Secret, config.Genesis.NetworkID()),
 		claims:    newClaimQueue(&config.Genesis.Parameters),
 		activity:  newActivityTable(config.Genesis.Parameters.GetInactivityTimeout()),
 		hostnames: hostname.NewTable(net.DefaultResolver, config.Genesis.ListAuthorities(nil)),
@@ -168,6 +172,7 @@ func (a *Authority) startServices(ctx context.Context) error {
 	}
 	a.presence = newPresenceTable(config.Genesis, probeClient)
 	a.runs = newRunTable(config.Genesis.Parameters.GetAbsenceTimeout())
+	a.providerRuns = newRunTable(2 * config.Genesis.Parameters.GetProviderCheckInInterval())
 	a.publisher = newPublisher(config.Genesis, client, mux, config.Logger)
 	if err := a.publisher.loadActivation(config.Directory); err != nil {
 		config.Logger.Warn("ignoring the stored activation header", "error", err)
@@ -194,6 +199,7 @@ func (a *Authority) startServices(ctx context.Context) error {
 	// Only a stored ledger can be a backup. Without one, the delay would follow the first header that is fetched.
 	a.engine.ViewLedger(func(l *ledger.Ledger) { a.history.isConfirmed(l, time.Now()) })
 	rpc.CheckIn.Handle(mux, a.handleCheckIn)
+	rpc.SampledCheckIn.Handle(mux, a.handleSampledCheckIn)
 	rpc.FindWithdrawal.Handle(mux, a.handleFindWithdrawal)
 	rpc.ReportHeader.Handle(mux, a.handleReportHeader)
 	rpc.HasHeader.Handle(mux, a.handleHasHeader)

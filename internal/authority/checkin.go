@@ -20,18 +20,30 @@ import (
 // deferralRetryAfter, in milliseconds, is about the time in which the directory relieves a cohort.
 const deferralRetryAfter = 5_000
 
-// handleCheckIn answers from the committed ledger and never waits for a block; the peer polls.
-func (a *Authority) handleCheckIn(_ context.Context, from netip.AddrPort, request *message.CheckInRequest) (*message.CheckInResponse, error) {
-	now := time.Now()
+// handleCheckIn serves a peer that knows of no roster sample. If there is one, the peer only keeps a seat offer that the ledger stores.
+func (a *Authority) handleCheckIn(ctx context.Context, from netip.AddrPort, request *message.CheckInRequest) (*message.CheckInResponse, error) {
+	response, err := a.handleSampledCheckIn(ctx, from, &message.SampledCheckInRequest{CheckIn: *request})
+	if response == nil {
+		return nil, err
+	}
+	return &response.CheckIn, err
+}
+
+// handleSampledCheckIn answers from the committed ledger and never waits for a block; the peer polls.
+func (a *Authority) handleSampledCheckIn(_ context.Context, from netip.AddrPort, sampledRequest *message.SampledCheckInRequest) (*message.SampledCheckInResponse, error) {
+	now, request := time.Now(), &sampledRequest.CheckIn
 	from = netip.AddrPortFrom(from.Addr().Unmap().WithZone(""), from.Port())
-	response := &message.CheckInResponse{Cookie: a.cookieKey.issueCookie(from, now), ObservedAddress: from}
+	sampledResponse := &message.SampledCheckInResponse{
+		CheckIn: message.CheckInResponse{Cookie: a.cookieKey.issueCookie(from, now), ObservedAddress: from}, Token: sampledRequest.Token, Role: message.RoleRosterHost,
+	}
+	response, runs := &sampledResponse.CheckIn, a.runs
 	a.engine.ViewLedger(func(l *ledger.Ledger) {
 		if replacements := a.engine.ListAppliedReplacements(l); len(replacements) > request.KnownReplacementCount {
 			response.Replacements = replacements
 		}
 	})
 	if len(response.Replacements) > 0 || !a.cookieKey.isValidCookie(request.Cookie, from, now) {
-		return response, nil
+		return sampledResponse, nil
 	}
 	offeredSeat := request.Seat
 	claim, err := a.verifyCheckIn(request, from.Addr())
@@ -50,6 +62,10 @@ func (a *Authority) handleCheckIn(_ context.Context, from netip.AddrPort, reques
 			// A host can get its addresses seconds apart. If the other one stays away, the peer becomes absent.
 			l.KeepReachableSeat(claim, offeredSeat.Key)
 		}
+		if l.IsSampled() {
+			a.applySample(l, sampledRequest, claim, sampledResponse, now)
+			runs = a.providerRuns
+		}
 		err = a.answerClaim(l, claim, request.Seat, response)
 		if err == nil && request.Seat != nil && (response.Outcome <= message.OutcomeGranted || response.ExpiresAt > 0) {
 			a.history.recordPeer(l, seatAddress)
@@ -59,15 +75,18 @@ func (a *Authority) handleCheckIn(_ context.Context, from netip.AddrPort, reques
 			}
 		}
 	})
-	if response.ExpiresAt > 0 {
-		response.IsKeyShared = a.runs.recordRun(request.Key, request.RunID, now)
+	if response.ExpiresAt > 0 && sampledResponse.Role != message.RoleIdle {
+		response.IsKeyShared = runs.recordRun(request.Key, request.RunID, now)
+	}
+	if sampledRequest.ProbeNonce != 0 && seatAddress.IsValid() && !response.Reachable {
+		a.presence.sendProbeNotice(seatAddress, sampledRequest.ProbeNonce)
 	}
 	if request.Ticket == nil {
 		response.Announcements = append(response.Announcements, a.publisher.listAnnouncements(seatAddress, request, now)...)
 	}
 	response.Timestamp = time.Now().UnixMilli()
 	response.Signature = record.SignMessage(a.signer.SigningKey, response.ComputeDigest(a.config.Genesis.NetworkID(), request))
-	return response, err
+	return sampledResponse, err
 }
 
 // verifyCheckIn checks everything in request except the costly proof of possession.
@@ -128,6 +147,9 @@ func (a *Authority) answerClaim(l *ledger.Ledger, claim *ledger.Claim, seat *mes
 	response.ExpiresAt, response.Reachable = admitted.ExpiresAt, admitted.Reachable
 	response.IsSeatNeeded = seat == nil && l.IsSeatNeeded(claim.Key)
 	if !a.isCurrent(l) {
+		if l.IsIdle(claim) {
+			return fmt.Errorf("%w: the ledger at height=%d is not current", rpc.ErrUnavailable, l.Height()) // The peer keeps its status and its token.
+		}
 		response.Outcome = message.OutcomePending
 		return nil
 	}
@@ -135,6 +157,9 @@ func (a *Authority) answerClaim(l *ledger.Ledger, claim *ledger.Claim, seat *mes
 	switch {
 	case response.Outcome == message.OutcomeBanned && l.NeedsVotes(claim):
 		_ = a.claims.addClaim(queuedClaim{claim: claim}) // The peer must learn of its ban, and its next check-in repeats the claim.
+		return nil
+	case (response.Outcome == message.OutcomePending || response.Outcome == message.OutcomeDirectoryFull) && l.IsIdle(claim):
+		response.Outcome, response.ExpiresAt = message.OutcomeGranted, l.Time()+l.Parameters().TicketLifetime
 		return nil
 	case response.Outcome == message.OutcomePending:
 		queued := queuedClaim{

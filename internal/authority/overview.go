@@ -157,7 +157,9 @@ func (w *overviewWriter) buildOverview(l *ledger.Ledger) *Overview {
 	now := time.Now()
 	if now.After(w.nextCensusAt) {
 		w.census, w.hostCount = l.TakeCensus(), l.CountRunningHosts(w.presence.offersSeat)
-		w.reachability = compareReachability(w.config.Sizing, l.Parameters(), w.census.ReachableHostCount, w.hostCount)
+		if w.reachability = nil; !l.IsSampled() { // A sampled ledger does not count the unreachable idle hosts.
+			w.reachability = compareReachability(w.config.Sizing, l.Parameters(), w.census.ReachableHostCount, w.hostCount)
+		}
 		w.nextCensusAt = now.Add(time.Duration(l.MemberCount()) * censusTimePerMember)
 	}
 	return &Overview{

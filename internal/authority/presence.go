@@ -112,6 +112,13 @@ func (t *presenceTable) recordCheckIn(key record.PublicKey, address, committedVo
 	}
 }
 
+// sendProbeNotice lets the peer at address find out whether it is reachable. It keeps no state.
+func (t *presenceTable) sendProbeNotice(address netip.AddrPort, nonce uint64) {
+	if t.genesis.Parameters.IsDialable(address) {
+		rpc.NotifyProbe.Send(t.probeClient, &message.ProbeNotice{Nonce: nonce}, address)
+	}
+}
+
 // offersSeat reports whether key has checked in with a seat offer within the absence timeout, reachable or not.
 func (t *presenceTable) offersSeat(key record.PublicKey) bool {
 	t.mutex.Lock()

@@ -13,11 +13,13 @@ import (
 )
 
 const (
-	// MaxMemberCount bounds the number of admitted keys.
+	// MaxMemberCount bounds the number of admitted keys while the roster is not sampled.
 	MaxMemberCount = codec.MaxArrayLength
 	// invitedReserve of them are for invited keys, which a flood of others then cannot keep out.
 	invitedReserve = MaxMemberCount / 16
 	sweepInterval  = 10_000
+	// sampledSweepInterval applies to the members of a sampled ledger. A visit of 500,000 blocks the ledger for about 0.1 s.
+	sampledSweepInterval = 60_000
 )
 
 // Claim states that the holder of Key asked for admission from Address.
@@ -78,21 +80,13 @@ func (l *Ledger) EvaluateClaim(claim *Claim) message.Outcome {
 	case claim.Invitation == nil && parameters.RequireInvitation,
 		claim.Invitation != nil && !l.hasValidInvitation(m, claim):
 		return message.OutcomeInvitationInvalid
-	case m == nil && len(l.state.Members) >= l.getMemberLimit(claim):
+	case l.lacksRoom(m, claim):
 		return message.OutcomeDirectoryFull
 	}
 	if outcome := l.evaluateQuotas(m, claim); outcome != message.OutcomePending || claim.Topic == nil || claim.IsRelease() || claim.IsChange() {
 		return outcome
 	}
 	return l.evaluateTicketClaim(cmp.Or(m, &member{}), claim)
-}
-
-// getMemberLimit returns the number of admitted keys at which the new key of claim is refused.
-func (l *Ledger) getMemberLimit(claim *Claim) int {
-	if claim.Invitation == nil && l.Policy().HasVersion3() {
-		return MaxMemberCount - invitedReserve
-	}
-	return MaxMemberCount
 }
 
 func (l *Ledger) satisfiesClaim(m *member, claim *Claim) bool {
@@ -125,7 +119,7 @@ func (l *Ledger) applyClaimVote(sender int, claim *Claim) {
 }
 
 func (l *Ledger) grantClaim(claim *Claim) {
-	m, previousRosterSize := l.state.Members[claim.Key], l.RosterSize()
+	m, previousHostCount := l.state.Members[claim.Key], l.EstimateHostCount()
 	if m == nil {
 		authorityCount := len(l.state.Authorities)
 		m = &member{Ports: make([]uint16, authorityCount), InactivityVotes: make([]bool, authorityCount), AdmittedAt: l.state.Time}
@@ -141,7 +135,7 @@ func (l *Ledger) grantClaim(claim *Claim) {
 	m.Versions = claim.Versions
 	m.ExpiresAt = max(m.ExpiresAt, l.state.Time+l.Parameters().TicketLifetime)
 	l.countMember(claim.Key, m, 1)
-	l.countNotices(previousRosterSize - l.RosterSize())
+	l.countNotices(previousHostCount - l.EstimateHostCount())
 	l.updateActivity(claim.Key, m, func() { clear(m.InactivityVotes) })
 
 	if claim.Topic != nil {
@@ -155,6 +149,7 @@ func (l *Ledger) grantClaim(claim *Claim) {
 // countMember adds key's member m to the derived counts if delta is 1, and removes it if delta is -1.
 func (l *Ledger) countMember(key record.PublicKey, m *member, delta int) {
 	l.keyCounts.CountKey(l.listQuotas(m.Address, m.Invitation), delta)
+	l.countSeatOffer(key, m, delta)
 	l.countReachability(key, m, delta)
 }
 
@@ -164,9 +159,20 @@ func (l *Ledger) removeExpired() {
 		return
 	}
 	l.removeExpiredWithdrawals()
+	areMembersDue := !l.IsSampled() || s.Time/sampledSweepInterval > s.SweptAt/sampledSweepInterval
 	s.SweptAt = s.Time
 	l.removeEndedExclusions()
 	l.removeIdleQueues()
+	if areMembersDue {
+		l.removeExpiredMembers()
+	}
+	for _, v := range s.Voters {
+		v.Claims.RemoveExpired(s.Time)
+	}
+}
+
+func (l *Ledger) removeExpiredMembers() {
+	s := &l.state
 	for key, m := range s.Members {
 		l.vacateExpiredSlots(key, m)
 		l.updateLeases(key, m)
@@ -178,9 +184,6 @@ func (l *Ledger) removeExpired() {
 			delete(s.Members, key)
 			s.Measurements.deleteKey(key)
 		}
-	}
-	for _, v := range s.Voters {
-		v.Claims.RemoveExpired(s.Time)
 	}
 }
 

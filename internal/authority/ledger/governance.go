@@ -280,11 +280,11 @@ func (l *Ledger) publishDecisions(header *epoch.Header) {
 // enforcePolicy applies a changed policy to the members, and starts the epoch that applies it to the cohorts.
 func (l *Ledger) enforcePolicy() {
 	memberCount, latest := l.MemberCount(), l.GetLatestHeader()
-	previousRosterSize := l.RosterSize()
+	previousRosterSize := l.EstimateHostCount()
 	l.excludeBannedKeys()
 	l.recountMembers()
-	l.state.ExpectedRosterSize -= max(previousRosterSize-l.RosterSize(), 0)
-	if l.Policy().HasVersion3() && l.RosterSize() == 0 && previousRosterSize > 0 { // The first host to join would get all cohorts.
+	l.state.ExpectedRosterSize -= max(previousRosterSize-l.EstimateHostCount(), 0)
+	if l.Policy().HasVersion3() && l.EstimateHostCount() == 0 && previousRosterSize > 0 { // The first host to join would get all cohorts.
 		l.state.ExpectedRosterSize, l.state.NoticeCount = l.Parameters().MinRosterSize, 0
 	}
 	affectsKeys := l.MemberCount() != memberCount

@@ -75,7 +75,7 @@ func (l *Ledger) newHeader(layout epoch.Layout, parameters *epoch.Parameters, ac
 	header.ActivatesAt = max(activatesAt, previous.ActivatesAt+minGenerationDuration)
 	header.ExpiresAt = l.computeExpiry(header.ActivatesAt, parameters.HeaderLifetime)
 	header.Parameters = *parameters
-	header.Layout = layout
+	header.Layout, header.Sample = layout, l.GetLatestSample()
 	header.Cohorts = make([]epoch.CohortInfo, layout.CohortCount)
 	copy(header.Cohorts, previous.Cohorts)
 	l.placeInHistory(&header)

@@ -53,6 +53,7 @@ type state struct {
 
 	Measurements *measurements `cbor:",omitempty"`
 	Lists        *listState    `cbor:",omitempty"`
+	Sample       *sampleState  `cbor:",omitempty"`
 
 	// Restart is the latest one, or nil.
 	Restart *restart `cbor:",omitempty"`
@@ -93,6 +94,7 @@ type Ledger struct {
 	keyCounts          rules.KeyCounts
 	reachableKeyCounts map[host]int
 	reachable          reachableList
+	slots              slotIndex
 	demand             *demand
 	// sharedUnitCount sums the units that keys have beyond their reserved ones.
 	sharedUnitCount int
@@ -123,7 +125,7 @@ func Decode(genesis *epoch.Genesis, encoded []byte) (*Ledger, error) {
 		return nil, fmt.Errorf("%w: ledger snapshot does not have version=%d", codec.ErrMalformed, formatVersion)
 	}
 	var decoded state
-	if err := codec.Decode(encoded[1:], &decoded); err != nil {
+	if err := codec.DecodeState(encoded[1:], &decoded); err != nil {
 		return nil, fmt.Errorf("decode ledger snapshot: %w", err)
 	}
 	return newFromState(genesis, decoded), nil
@@ -142,7 +144,7 @@ func (l *Ledger) recountMembers() {
 	l.reachableKeyCounts = make(map[host]int)
 	l.reachable = reachableList{changedKeys: make(map[record.PublicKey]bool)}
 	l.demand = newDemand(l.Parameters())
-	l.sharedUnitCount = 0
+	l.sharedUnitCount, l.slots = 0, slotIndex{}
 	for key, m := range l.state.Members {
 		l.countMember(key, m, 1)
 		l.countSharedUnits(m, 1)
@@ -150,6 +152,7 @@ func (l *Ledger) recountMembers() {
 			l.demand.countSlot(key, slot, l.isActive(m), 1)
 		}
 	}
+	l.recountSlots()
 	l.demand.trackHeaders(l.listUpcomingHeaders())
 }
 
@@ -163,10 +166,12 @@ func (l *Ledger) ExecuteBlock(blockTime int64, transactions [][]byte) {
 	s := &l.state
 	s.Height++
 	l.postponeDrawsAfterOutage(blockTime)
+	l.postponeSampleAfterOutage(blockTime)
 	s.Time = max(s.Time, blockTime)
 	l.removeExpired()
 
 	digests := l.newVerifier().ApplyBlock(transactions, l.applyTransaction)
+	l.advanceSample()
 	l.depletedCohorts = l.listDepletedCohorts()
 	l.advanceSchedule()
 	l.demand.trackHeaders(l.listUpcomingHeaders())
@@ -192,5 +197,5 @@ func (l *Ledger) Authorities() epoch.AuthoritySet { return l.state.Authorities }
 // MemberCount returns the number of admitted keys.
 func (l *Ledger) MemberCount() int { return len(l.state.Members) }
 
-// RosterSize returns the number of hosts with a member that f+1 authorities can reach.
+// RosterSize returns the number of hosts with a member that f+1 authorities can reach. See also EstimateHostCount.
 func (l *Ledger) RosterSize() int { return len(l.reachableKeyCounts) }

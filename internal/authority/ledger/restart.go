@@ -128,8 +128,19 @@ func (l *Ledger) planRestart(header *epoch.Header) {
 	}
 	s.Restart = planned
 	s.Shuffle, s.Draft = nil, nil
+	l.restoreVersion4(header)
+	l.adoptSample(header.Sample) // Only its hosts check in, and few tokens predate an older sample.
 	ticketsExpireAt := lastActivation + max(header.Parameters.TicketLifetime, l.Parameters().TicketLifetime)
 	s.Governance.Version1RecordsExpireAt = max(s.Governance.Version1RecordsExpireAt, ticketsExpireAt+l.Parameters().MaxLease)
+}
+
+// restoreVersion4 repeats an activation of epoch.Version4 that header shows, because that is final. The release of version 3
+// verifies only the header of the activation, and lacks this rule, so that header counts only once no authority runs that release.
+func (l *Ledger) restoreVersion4(header *epoch.Header) {
+	if header.HasVersion4() && !l.Policy().HasVersion4() && (header.HasSections || l.CheckAuthorityVersions(epoch.Version4) == nil) {
+		l.Policy().ProtocolVersion = epoch.Version4
+		l.recountMembers()
+	}
 }
 
 // applyRestoredReplacements is no part of planRestart, because the rest of that block refers to the authorities by index.

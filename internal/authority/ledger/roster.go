@@ -39,12 +39,12 @@ func (l *Ledger) IterateReachableKeys(index int) iter.Seq[record.PublicKey] {
 
 func (l *Ledger) applyPresenceVote(sender int, vote rules.PresenceVote) {
 	if l.IsApplicableVote(vote) {
-		m, previousRosterSize := l.state.Members[vote.Key], l.RosterSize()
+		m, previousHostCount := l.state.Members[vote.Key], l.EstimateHostCount()
 		l.countReachability(vote.Key, m, -1)
 		m.Ports[sender] = vote.Address.Port()
 		l.countReachability(vote.Key, m, 1)
 		l.recordRoundTrip(sender, vote)
-		l.countNotices(min(previousRosterSize-l.RosterSize(), 0))
+		l.countNotices(min(previousHostCount-l.EstimateHostCount(), 0))
 	}
 }
 
@@ -68,6 +68,7 @@ func (l *Ledger) countReachability(key record.PublicKey, m *member, delta int) {
 		l.reachable.changedKeys[key] = true
 		h := l.getHost(m)
 		storeUnlessZero(l.reachableKeyCounts, h, l.reachableKeyCounts[h]+delta)
+		l.countReachableSlot(key, m, delta)
 	}
 }
 

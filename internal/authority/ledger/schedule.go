@@ -101,7 +101,7 @@ func (l *Ledger) startEpoch(current epoch.Layout) {
 	if l.expectsKeyCount() {
 		s.ExpectedRosterSize = 0
 	}
-	s.ExpectedRosterSize, s.NoticeCount = max(s.ExpectedRosterSize-s.NoticeCount, l.RosterSize()), 0
+	s.ExpectedRosterSize, s.NoticeCount = max(s.ExpectedRosterSize-s.NoticeCount, l.EstimateHostCount()), 0
 	layout := l.demand.planLayout(current, layoutLimits{maxCohortCount: l.getMaxCohortCount(), rotatingIndexes: listIndexes(0, current.CohortCount)})
 	l.freezeRoster(&pendingShuffle{Layout: layout, Indexes: listIndexes(0, layout.CohortCount), Lead: urgentLead})
 }
@@ -110,7 +110,7 @@ func (l *Ledger) startEpoch(current epoch.Layout) {
 func (l *Ledger) startRotation(latest *epoch.Header, dueIndexes []int) {
 	s, timetable := &l.state, l.getRotation(latest)
 	if dueIndexes[0] == 0 {
-		s.ExpectedRosterSize, s.NoticeCount = l.RosterSize(), 0
+		s.ExpectedRosterSize, s.NoticeCount = l.EstimateHostCount(), 0
 	}
 	layout := l.demand.planLayout(latest.Layout, layoutLimits{
 		maxCohortCount:  l.getMaxCohortCount(),
@@ -169,7 +169,7 @@ func (l *Ledger) postponeDrawsForRoster() {
 	if latest == nil {
 		return
 	}
-	size, expectedSize := l.RosterSize(), s.ExpectedRosterSize-s.NoticeCount
+	size, expectedSize := l.EstimateHostCount(), s.ExpectedRosterSize-s.NoticeCount
 	if l.expectsKeyCount() {
 		l.updateReachableList()
 		size = len(l.reachable.members)
@@ -203,14 +203,15 @@ func (l *Ledger) postponeDrawsAfterOutage(blockTime int64) {
 func (l *Ledger) draftShuffle(seed [32]byte) {
 	s, shuffle := &l.state, l.state.Shuffle
 	s.Shuffle = nil
-	if len(shuffle.Roster) == 0 { // A proposal emptied it in the block that froze it.
+	if len(shuffle.getCandidates()) == 0 { // A proposal emptied it in the block that froze it.
 		l.startEpochEarly()
 		return
 	}
+	l.drawSample(shuffle.Sample, seed)
 	header := l.newHeader(shuffle.Layout, l.Parameters(), max(s.Time+signingAllowance+shuffle.Lead, shuffle.PlannedAt))
 	header.ProtocolVersion = l.Policy().ProtocolVersion
 	header.Seed = seed
-	header.RosterSize = len(shuffle.Roster)
+	header.RosterSize = shuffle.getHostCount()
 	if slices.Contains(shuffle.Indexes, 0) {
 		header.Epoch++
 	}

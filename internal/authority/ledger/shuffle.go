@@ -21,7 +21,25 @@ type pendingShuffle struct {
 	Roster    epoch.MemberList
 	// Lists is nil unless the replica lists are drawn too.
 	Lists *pendingLists `cbor:",omitempty"`
+	// Sample is nil unless the roster is sampled.
+	Sample *pendingSample `cbor:",omitempty"`
 	rules.SeedRound
+}
+
+// getCandidates returns the hosts among which the seats are drawn.
+func (s *pendingShuffle) getCandidates() epoch.MemberList {
+	if s.Sample != nil && s.Sample.HasCandidates {
+		return s.Sample.Candidates
+	}
+	return s.Roster
+}
+
+// getHostCount returns the RosterSize of the header that s draws.
+func (s *pendingShuffle) getHostCount() int {
+	if s.Sample != nil {
+		return s.Sample.HostCount
+	}
+	return len(s.Roster)
 }
 
 func (l *Ledger) hasSeedKeys() bool { return l.state.SeedKeys.IsComplete(l.state.Authorities) }
@@ -29,7 +47,7 @@ func (l *Ledger) hasSeedKeys() bool { return l.state.SeedKeys.IsComplete(l.state
 // freezeRoster completes shuffle with the current roster and asks the authorities for its seed.
 func (l *Ledger) freezeRoster(shuffle *pendingShuffle) {
 	shuffle.Roster = l.buildRoster()
-	shuffle.Lists = l.planLists(shuffle)
+	shuffle.Lists, shuffle.Sample = l.planLists(shuffle), l.freezeSample()
 	network, generation := l.genesis.NetworkID(), l.getNextGeneration()
 	shuffle.SeedRound = l.state.SeedKeys.NewRound(codec.ComputeDigest("cohortnet/shuffle/2", network[:], generation, rules.HashRoster(shuffle.Roster)))
 	l.state.Shuffle = shuffle
@@ -40,7 +58,7 @@ func (l *Ledger) freezeRoster(shuffle *pendingShuffle) {
 func buildDescriptors(header *epoch.Header, shuffle *pendingShuffle, previous []*epoch.Cohort, cohortSize int) (descriptors []*epoch.Descriptor) {
 	parameters := header.Parameters
 	parameters.CohortSize = cohortSize
-	shuffler := rules.NewShuffler(&parameters, shuffle.Roster, header.Seed)
+	shuffler := rules.NewShuffler(&parameters, shuffle.getCandidates(), header.Seed)
 	drawn := shuffler.DrawCohorts(len(shuffle.Indexes))
 	running := slices.Clone(drawn)
 	for index, cohort := range previous {

@@ -27,6 +27,9 @@ type Genesis struct {
 	ProtocolVersion int `json:"protocol_version,omitempty"`
 	// StripeCapacity is the number of providers of one topic above which its stripes split. 0 means DefaultStripeCapacity and is not encoded.
 	StripeCapacity int `json:"stripe_capacity,omitempty"`
+	// RosterSampleSize replaces DefaultRosterSampleSize, unless it is 0. A smaller one lets a test network sample its
+	// roster; a larger one raises the load of the authorities in proportion. See journal/sampled-roster.md.
+	RosterSampleSize int `json:"roster_sample_size,omitempty"`
 	// Replacements leads to later authorities. It proves itself, and is not part of the network ID.
 	Replacements ReplacementChain `json:"replacements,omitempty" cbor:"-"`
 	// Retirements[i], if present, bounds the set that signed Replacements[i]. It is not part of the network ID.
@@ -74,6 +77,9 @@ func (g *Genesis) Finalize() error {
 	}
 	if err := g.Parameters.Validate(); err != nil {
 		return err
+	}
+	if minSize := 2 * g.Parameters.CohortSize; g.RosterSampleSize != 0 && (g.RosterSampleSize < minSize || g.RosterSampleSize > MaxRosterSampleSize) {
+		return fmt.Errorf("%w: genesis roster_sample_size=%d, expected %d to %d", codec.ErrMalformed, g.RosterSampleSize, minSize, MaxRosterSampleSize)
 	}
 	if len(g.Retirements) > len(g.Replacements) {
 		return fmt.Errorf("%w: genesis has %d retirements, but %d replacements", codec.ErrMalformed, len(g.Retirements), len(g.Replacements))

@@ -50,6 +50,8 @@ type Header struct {
 	Regions       []Region    `cbor:"20,keyasint,omitempty"`
 	SharedStripes *StripeSet  `cbor:"21,keyasint,omitempty"`
 	TopicStripes  []StripeSet `cbor:"22,keyasint,omitempty"`
+	// Sample is the newest roster sample, or nil if every peer checks in. With it, RosterSize is an estimate of all reachable hosts.
+	Sample *RosterSample `cbor:"23,keyasint,omitempty"`
 }
 
 // headerFields is Header without its CBOR methods.

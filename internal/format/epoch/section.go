@@ -30,6 +30,7 @@ const (
 	sectionTicketSigners SectionKind = 10
 	sectionBans          SectionKind = 11
 	sectionDecisions     SectionKind = 12
+	sectionRosterSample  SectionKind = 13
 )
 
 // SectionID names a section within one header. Index is 0 except for an element of Header.Cohorts or Header.TopicStripes.
@@ -102,6 +103,7 @@ var fieldSections = []fieldSection{
 	newFieldSection(sectionLayout, func(h *Header) *Layout { return &h.Layout }),
 	newFieldSection(sectionTicketSigners, func(h *Header) *[]record.PublicKey { return &h.TicketSigners }),
 	newFieldSection(sectionBans, func(h *Header) *[]uint64 { return &h.BannedKeys }),
+	newFieldSection(sectionRosterSample, func(h *Header) **RosterSample { return &h.Sample }),
 }
 
 // splitExtensions separates the link, which changes with every header, from the decisions and later extensions.

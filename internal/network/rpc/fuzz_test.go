@@ -96,6 +96,8 @@ func addSeeds[Body any](f *testing.F, encode func(*Body) []byte, decode func([]b
 func FuzzSuspectCohort(f *testing.F)   { fuzzMethod(f, rpc.GetSuspectCohort) }
 func FuzzSubmit(f *testing.F)          { fuzzMethod(f, rpc.Submit) }
 func FuzzCheckIn(f *testing.F)         { fuzzMethod(f, rpc.CheckIn) }
+func FuzzSampledCheckIn(f *testing.F)  { fuzzMethod(f, rpc.SampledCheckIn) }
+func FuzzNotifyProbe(f *testing.F)     { fuzzMethod(f, rpc.NotifyProbe) }
 func FuzzFindWithdrawal(f *testing.F)  { fuzzMethod(f, rpc.FindWithdrawal) }
 func FuzzProveKey(f *testing.F)        { fuzzMethod(f, rpc.ProveKey) }
 func FuzzProbe(f *testing.F)           { fuzzMethod(f, rpc.Probe) }

@@ -66,6 +66,7 @@ func (c *Client) ApplyHeader(header *epoch.Header) error {
 		c.reconfigure()
 	}
 	c.updateStatus()
+	c.applySample(header.Sample)
 	if epoch.ExtendsChain(c.replacements, header.Replacements) {
 		return nil
 	}
@@ -110,7 +111,7 @@ func (c *Client) setAuthorities(authorities epoch.AuthoritySet, replacements []e
 		if previous := slices.Index(c.authorities, authority); previous >= 0 {
 			sessions[i] = c.sessions[previous]
 		} else {
-			sessions[i] = &session{authority: authority, wakeup: make(chan struct{}, 1)}
+			sessions[i] = newSession(authority)
 		}
 	}
 	c.authorities = authorities

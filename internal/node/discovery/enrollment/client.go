@@ -61,8 +61,10 @@ type Client struct {
 	// configuration ends when sessions changes.
 	configuration    context.Context
 	endConfiguration context.CancelFunc
-	status           Status
-	changed          chan struct{}
+	// sample is that of the latest header that had one, or nil.
+	sample  *epoch.RosterSample
+	status  Status
+	changed chan struct{}
 }
 
 // New registers the probe and announcement handlers on config.Mux. It starts no goroutine; see Run.
@@ -81,6 +83,7 @@ func New(config Config) (*Client, error) {
 	if key := config.SeatKey; key != nil {
 		c.template.Seat = &message.SeatOffer{Key: key.PublicKey(), PossessionProof: key.ProvePossession(), Port: config.PublicPort}
 		rpc.Probe.Handle(config.Mux, c.handleProbe)
+		rpc.NotifyProbe.Handle(config.Mux, c.handleProbeNotice)
 		rpc.Announce.Handle(config.Mux, c.handleAnnounce)
 	}
 	return c, nil
@@ -103,10 +106,15 @@ func (c *Client) TriggerCheckIn() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, s := range c.sessions {
-		select {
-		case s.wakeup <- struct{}{}:
-		default:
-		}
+		signalChannel(s.wakeup)
+	}
+}
+
+// signalChannel fills the buffer of channel, unless it is full.
+func signalChannel(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
 	}
 }
 

@@ -6,10 +6,8 @@ import (
 	"errors"
 	"fmt"
 
-	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
-	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/network/transport"
 )
 
@@ -17,8 +15,8 @@ var errCookieRefused = errors.New("the authority asked twice for a new cookie; t
 
 // exchangeCheckIn signs and sends request, and checks the signature of the response. A response with
 // OutcomeRetry has none, so only its cookie and its self-verifying replacements may be used.
-func (c *Client) exchangeCheckIn(ctx context.Context, authority epoch.Authority, request *message.CheckInRequest) (*message.CheckInResponse, error) {
-	network := c.config.Genesis.NetworkID()
+func (c *Client) exchangeCheckIn(ctx context.Context, s *session, request *message.CheckInRequest) (*message.CheckInResponse, error) {
+	network, authority := c.config.Genesis.NetworkID(), s.authority
 	_, _ = rand.Read(request.Nonce[:]) // never fails
 
 	// An authority reads no signature without a cookie.
@@ -30,13 +28,18 @@ func (c *Client) exchangeCheckIn(ctx context.Context, authority epoch.Authority,
 		finishClockReading = c.config.StartClockReading()
 	}
 	ctx = transport.WithCallOptions(ctx, transport.CallOptions{IsRedundant: true})
-	response, err := rpc.CheckIn.Call(ctx, c.config.Client, authority.Address, request)
-	if err != nil || response.Outcome == message.OutcomeRetry {
-		return response, err
+	sampledResponse, err := c.sendRequest(ctx, s, request)
+	if err != nil {
+		return nil, err
+	}
+	response := &sampledResponse.CheckIn
+	if response.Outcome == message.OutcomeRetry {
+		return response, nil
 	}
 	if !authority.Key.VerifySignature(response.ComputeDigest(network, request), response.Signature) {
 		return nil, fmt.Errorf("%w: check-in response from address=%s", record.ErrInvalidSignature, authority.Address)
 	}
 	finishClockReading(authority.Key, response.Timestamp)
+	c.recordRole(s, sampledResponse, request.Ticket != nil)
 	return response, nil
 }

@@ -38,8 +38,7 @@ func TestAlteredAndReplayedResponsesAreRejected(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	authority := path.genesis.Authorities[0]
-	earlier, err := client.exchangeCheckIn(t.Context(), authority, &message.CheckInRequest{})
+	earlier, err := client.exchangeCheckIn(t.Context(), client.sessions[0], &message.CheckInRequest{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -50,7 +49,7 @@ func TestAlteredAndReplayedResponsesAreRejected(t *testing.T) {
 		"replay":    func(r *message.CheckInResponse) { *r = *earlier },
 	} {
 		path.alterResponse = alterResponse
-		_, err := client.exchangeCheckIn(t.Context(), authority, &message.CheckInRequest{})
+		_, err := client.exchangeCheckIn(t.Context(), client.sessions[0], &message.CheckInRequest{})
 		if !errors.Is(err, record.ErrInvalidSignature) || readingCount != 1 {
 			t.Errorf("%s: err=%v, readingCount=%d", name, err, readingCount)
 		}

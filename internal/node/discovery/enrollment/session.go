@@ -2,6 +2,7 @@ package enrollment
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -20,14 +21,17 @@ const (
 	failureDelayDivisor = 3
 	// A check-in comes up to 1/intervalJitterDivisor of the interval early, which separates peers that started together.
 	intervalJitterDivisor = 5
+	// Retries of a peer outside the roster slow down to 1/retryIntervalDivisor of its interval.
+	retryIntervalDivisor               = 4
+	noRetry              time.Duration = math.MaxInt64
 	// MaxAnnouncementCount is the number of recent generations that a check-in response covers.
 	MaxAnnouncementCount = 4
 )
 
-// session is the client's state for one authority. Client.mutex guards the fields after wakeup.
+// session is the client's state for one authority. Client.mutex guards the fields after the channels.
 type session struct {
-	authority epoch.Authority
-	wakeup    chan struct{}
+	authority                         epoch.Authority
+	wakeup, roleChanged, probeArrived chan struct{}
 
 	cookie          message.Cookie
 	knownGeneration uint64
@@ -37,6 +41,14 @@ type session struct {
 	// than nextDoublingAt, the first possible retry, so concurrent calls that fail together double it once.
 	failureDelay   time.Duration
 	nextDoublingAt time.Time
+	sampledSession
+}
+
+func newSession(authority epoch.Authority) *session {
+	return &session{
+		authority: authority, wakeup: make(chan struct{}, 1), roleChanged: make(chan struct{}, 1), probeArrived: make(chan struct{}, 1),
+		sampledSession: sampledSession{role: message.RoleRosterHost},
+	}
 }
 
 // recordOutcome returns the least time to wait after a call of the session's authority with this outcome.
@@ -55,11 +67,11 @@ func (c *Client) recordOutcome(s *session, response *message.CheckInResponse, er
 	return time.Duration(response.RetryAfter) * time.Millisecond
 }
 
-// runSession checks in once per interval, and sooner while admission or reachability is outstanding.
+// runSession checks in once per interval of its role, and sooner while admission or reachability is outstanding.
 func (c *Client) runSession(ctx context.Context, s *session) {
-	interval := c.config.Genesis.Parameters.GetCheckInInterval()
 	backoff := request.Backoff{Initial: minRetryDelay}
 	for {
+		c.renewProbeNonce(s)
 		response, err := c.sendCheckIn(ctx, s, nil)
 		if ctx.Err() != nil {
 			return
@@ -68,24 +80,41 @@ func (c *Client) runSession(ctx context.Context, s *session) {
 		if err == nil {
 			c.answerHeaderRequest(ctx, s.authority, response)
 		}
-		minDelay := c.recordOutcome(s, response, err)
-
-		delay := interval - rand.N(interval/intervalJitterDivisor)
-		if err == nil && response.Outcome == message.OutcomeGranted && (response.Reachable || c.config.SeatKey == nil) {
+		minDelay, retryDelay := c.recordOutcome(s, response, err), noRetry
+		if err == nil && !c.confirmProbe(ctx, s, response) {
+			continue
+		}
+		role, interval := c.getRole(s)
+		if err == nil && response.Outcome == message.OutcomeGranted && (response.Reachable || c.config.SeatKey == nil || role != message.RoleRosterHost) {
 			backoff.Reset()
 		} else {
 			backoff.Max = maxRetryDelay
 			if isRefused := err == nil && response.Outcome > message.OutcomeGranted; isRefused || c.Status().Admitted {
-				backoff.Max = interval
+				backoff.Max = max(c.config.Genesis.Parameters.GetCheckInInterval(), interval/retryIntervalDivisor)
 			}
-			delay = min(delay, max(backoff.NextDelay(), minDelay))
+			retryDelay = max(backoff.NextDelay(), minDelay)
 		}
+		if c.waitForCheckIn(ctx, s, retryDelay) {
+			backoff.Reset()
+		}
+		if ctx.Err() != nil {
+			return
+		}
+	}
+}
+
+// waitForCheckIn returns after retryDelay or the interval of the session's role, when ctx ends, or when a check-in is triggered.
+func (c *Client) waitForCheckIn(ctx context.Context, s *session, retryDelay time.Duration) (isTriggered bool) {
+	for startedAt := time.Now(); ; {
+		_, interval := c.getRole(s)
 		select {
 		case <-ctx.Done():
-			return
+			return false
 		case <-s.wakeup:
-			backoff.Reset()
-		case <-time.After(delay):
+			return true
+		case <-time.After(min(interval-rand.N(interval/intervalJitterDivisor), retryDelay) - time.Since(startedAt)):
+			return false
+		case <-s.roleChanged:
 		}
 	}
 }
@@ -104,7 +133,7 @@ func (c *Client) sendCheckIn(ctx context.Context, s *session, ticket *message.Ti
 
 func (c *Client) callAuthority(ctx context.Context, s *session, ticket *message.TicketRequest) (*message.CheckInResponse, error) {
 	c.mutex.Lock()
-	checkIn, authority := c.template, s.authority
+	checkIn := c.template
 	checkIn.Ticket = ticket
 	checkIn.Cookie = s.cookie
 	checkIn.KnownGeneration = s.knownGeneration
@@ -117,7 +146,7 @@ func (c *Client) callAuthority(ctx context.Context, s *session, ticket *message.
 		checkIn.CachedGeneration = c.config.Headers.GetLatestGeneration()
 	}
 
-	response, err := c.exchangeCheckIn(ctx, authority, &checkIn)
+	response, err := c.exchangeCheckIn(ctx, s, &checkIn)
 	if err != nil {
 		return nil, err
 	}

@@ -16,7 +16,7 @@ import (
 // Status is what f+1 authorities last reported. It is retained while they are unreachable.
 type Status struct {
 	Admitted bool
-	// Reachable reports whether the peer is eligible for seats.
+	// Reachable reports whether the authorities can reach the peer, which makes it eligible for seats.
 	Reachable bool
 	// ObservedAddress is the peer's public address, or zero if it is unknown. Its port is 0 if the
 	// authorities observe different ones, as they do behind a symmetric NAT.
@@ -69,6 +69,10 @@ func (c *Client) WaitAdmitted(ctx context.Context) error {
 func (c *Client) updateStatus() {
 	previous, status := c.status, c.computeStatus()
 	c.status = status
+	// A sampled roster admits only a peer that knows that it is reachable.
+	if isKnown := previous.Reachable && previous.ObservedAddress.Addr() == status.ObservedAddress.Addr(); !isKnown && c.isSelected() {
+		c.joinRoster()
+	}
 	if status.Admitted != previous.Admitted || status.Reachable != previous.Reachable || status.ObservedAddress != previous.ObservedAddress ||
 		status.isRejected != previous.isRejected {
 		c.config.Logger.Debug("admission status changed",
@@ -83,9 +87,12 @@ func (c *Client) computeStatus() (status Status) {
 	var responses []*message.CheckInResponse
 	var expiryTimes []int64
 	var cause error
-	unansweredCount, rejectedCount := 0, 0
+	unansweredCount, rejectedCount, reachableCount := 0, 0, 0
 	for _, s := range c.sessions {
 		responses, expiryTimes = append(responses, &s.response), append(expiryTimes, s.response.ExpiresAt)
+		if s.response.Reachable || s.isProbed {
+			reachableCount++
+		}
 		if s.err != nil {
 			cause = s.err
 		}
@@ -99,7 +106,7 @@ func (c *Client) computeStatus() (status Status) {
 	slices.Sort(expiryTimes)
 	status.ExpiresAt = expiryTimes[len(expiryTimes)-quorumSize]
 	status.Admitted = status.ExpiresAt > 0
-	status.Reachable = findAgreedValue(responses, quorumSize, func(r *message.CheckInResponse) bool { return r.Reachable })
+	status.Reachable = reachableCount >= quorumSize
 	status.ObservedAddress = findAgreedAddress(responses, quorumSize)
 	status.IsKeyShared = isKeyShared(responses, quorumSize)
 	status.IsDirectoryUnreachable = len(c.sessions)-unansweredCount < quorumSize

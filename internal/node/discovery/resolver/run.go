@@ -58,6 +58,7 @@ func (r *Resolver) Run(ctx context.Context) {
 		} else if r.seated.Load() {
 			interval = request.AddJitter(seatedPollInterval)
 		}
+		interval = min(interval, r.getSamplePollInterval(polledAt))
 		select {
 		case <-ctx.Done():
 		case <-r.wakeup:

@@ -22,7 +22,17 @@ const blockInterval = 300 * time.Millisecond
 // It admits peers, reacts to their departures and draws the cohorts.
 func NewWithLedger(t *testing.T, parameters epoch.Parameters) *Network {
 	t.Helper()
+	return NewWithSampledLedger(t, parameters, 0)
+}
+
+// NewWithSampledLedger is NewWithLedger with an epoch.Genesis.RosterSampleSize.
+func NewWithSampledLedger(t *testing.T, parameters epoch.Parameters, rosterSampleSize int) *Network {
+	t.Helper()
 	genesis, secrets := generateNetwork(t, parameters)
+	genesis.RosterSampleSize = rosterSampleSize
+	if err := genesis.Finalize(); err != nil {
+		t.Fatal(err)
+	}
 	n := Open(t, genesis, nil)
 	started, err := authority.Start(authority.Config{
 		Genesis: genesis, Secret: secrets[0], Directory: filepath.Join(n.directory, "authority"), Logger: testnet.NewLogger(t, "authority"),
