@@ -15,14 +15,16 @@ import (
 
 // authorityUsage describes one authority. Cores are CPU seconds per second.
 type authorityUsage struct {
-	JoinCores float64 `json:"join_cores"`
-	MeanCores float64 `json:"mean_cores"`
-	// PeakCores is the highest value of any second of the measurement.
+	JoinCores      float64 `json:"join_cores"`
+	MeanCores      float64 `json:"mean_cores"`
+	ReconnectCores float64 `json:"reconnect_cores"`
+	// PeakCores is the highest value of any second of the churn. PeakMemoryMB covers the whole run.
 	PeakCores    float64 `json:"peak_cores"`
 	PeakMemoryMB int64   `json:"peak_memory_mb"`
 	// RosterSize includes the peers whose absence timeout has not elapsed.
-	RosterSize int    `json:"roster_size"`
-	Generation uint64 `json:"generation"`
+	RosterSize  int    `json:"roster_size"`
+	MemberCount int    `json:"member_count"`
+	Generation  uint64 `json:"generation"`
 }
 
 // startCPUMeter returns a function that reports the cores used since this call.
@@ -53,7 +55,13 @@ func runAuthority(ctx context.Context, t *task) (_ *measurement, err error) {
 	if err != nil {
 		return nil, err
 	}
+	reconnect, err := measureUsage(ctx, t.ReconnectEnd)
+	if err != nil {
+		return nil, err
+	}
 	status := running.Status()
+	usage.PeakMemoryMB = max(usage.PeakMemoryMB, join.PeakMemoryMB, reconnect.PeakMemoryMB)
+	usage.ReconnectCores, usage.MemberCount = reconnect.MeanCores, status.MemberCount
 	usage.JoinCores = join.MeanCores
 	usage.RosterSize = status.RosterSize
 	usage.Generation = status.Generation
@@ -64,9 +72,8 @@ func runAuthority(ctx context.Context, t *task) (_ *measurement, err error) {
 func measureUsage(ctx context.Context, end time.Time) (*authorityUsage, error) {
 	usage, getMeanCores := &authorityUsage{}, startCPUMeter()
 	for getCores := startCPUMeter(); time.Now().Before(end) && request.Sleep(ctx, time.Second) == nil; getCores = startCPUMeter() {
-		usage.PeakCores = max(usage.PeakCores, getCores())
+		usage.PeakCores, usage.MeanCores = max(usage.PeakCores, getCores()), getMeanCores()
 		usage.PeakMemoryMB = max(usage.PeakMemoryMB, process.MeasureMemory()/1e6)
 	}
-	usage.MeanCores = getMeanCores()
 	return usage, ctx.Err()
 }

@@ -1,10 +1,11 @@
 // Command directory measures four authorities under the check-ins, probes and tickets of many peers.
 //
-//	go run ./bench/directory [-peer-count 200000] [-join 190s] [-duration 3m] [-output DIRECTORY]
+//	go run ./bench/directory [-peer-count 1000000] [-join 7m] [-duration 15m] [-reconnect 4m] [-output DIRECTORY]
 //
 // Each authority is a process with -core-count scheduler threads. Each peer has its own keys, loopback
 // address and UDP socket and runs the real enrollment client, but serves no seat. Peers leave without
-// notice. The command prints a JSON report, and leaves logs and CPU profiles in the output directory.
+// notice. To scale a run down, divide -peer-count and -sample-size by the same factor.
+// The command prints a JSON report, and leaves logs and CPU profiles in the output directory.
 package main
 
 import (
@@ -24,7 +25,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/cohortnet/internal/authority"
-	"example.com/cohortnet/internal/authority/ledger"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/testing/process"
 )
@@ -46,8 +46,11 @@ type plan struct {
 	PeerCount       int
 	CoreCount       int
 	HourlyChurn     float64
-	// Peers join evenly from JoinStart to JoinEnd. Measurement lasts from Start to End.
-	JoinStart, JoinEnd, Start, End time.Time
+	SampleSize      int
+	// ProviderFraction and SeatFraction are the independent probabilities that a peer needs a ticket, and that it offers a seat.
+	ProviderFraction, SeatFraction float64
+	// Peers join evenly from JoinStart to JoinEnd. Churn lasts from Start to End, and then all peers reconnect evenly until ReconnectEnd.
+	JoinStart, JoinEnd, Start, End, ReconnectEnd time.Time
 }
 
 func (p *plan) getPeerProcessCount() int {
@@ -105,21 +108,26 @@ func runCommand(arguments []string, output io.Writer) error {
 func parsePlan(arguments []string) (p plan, err error) {
 	flags := flag.NewFlagSet("directory", flag.ContinueOnError)
 	flags.StringVar(&p.OutputDirectory, "output", os.TempDir(), "create the run's directory in this `directory`")
-	flags.IntVar(&p.PeerCount, "peer-count", 200_000, "peers that are online at any time")
+	flags.IntVar(&p.PeerCount, "peer-count", 1_000_000, "peers that are online at any time")
 	flags.IntVar(&p.CoreCount, "core-count", 4, "GOMAXPROCS of each authority")
 	flags.Float64Var(&p.HourlyChurn, "hourly-churn", 0.15, "fraction of the peers that is replaced per hour")
-	joinDuration := flags.Duration("join", 190*time.Second, "time in which all peers start")
-	duration := flags.Duration("duration", 3*time.Minute, "time of the measurement")
+	flags.IntVar(&p.SampleSize, "sample-size", epoch.DefaultRosterSampleSize, "hosts at which the roster sample aims")
+	flags.Float64Var(&p.ProviderFraction, "provider-fraction", 0.3, "fraction of the peers that need a ticket")
+	flags.Float64Var(&p.SeatFraction, "seat-fraction", 1, "fraction of the peers that offer a seat")
+	reconnectDuration := flags.Duration("reconnect", 0, "time in which all peers finally check in again and repeat their requests for tickets; 0 omits that")
+	joinDuration := flags.Duration("join", 7*time.Minute, "time in which all peers start")
+	duration := flags.Duration("duration", 15*time.Minute, "time of the measurement")
 	if err := flags.Parse(arguments); err != nil {
 		return p, err
 	}
-	if p.PeerCount < 1 || p.PeerCount > ledger.MaxMemberCount || p.CoreCount < 1 || p.HourlyChurn <= 0 || *joinDuration < 0 || *duration < time.Second {
-		return p, fmt.Errorf("expected -peer-count from 1 to %d, a -duration of at least 1s, and positive other values", ledger.MaxMemberCount)
+	if p.PeerCount < 1 || p.CoreCount < 1 || p.HourlyChurn <= 0 || min(*joinDuration, *reconnectDuration) < 0 || *duration < time.Second {
+		return p, errors.New("expected a -duration of at least 1s, and positive other values")
 	}
 	p.JoinStart = time.Now().Add(startDelay)
 	p.JoinEnd = p.JoinStart.Add(*joinDuration)
 	p.Start = p.JoinEnd.Add(settleDelay)
 	p.End = p.Start.Add(*duration)
+	p.ReconnectEnd = p.End.Add(*reconnectDuration)
 	p.OutputDirectory, err = os.MkdirTemp(p.OutputDirectory, "cohortnet-directory-")
 	return p, err
 }
@@ -132,6 +140,10 @@ func prepareTasks(p plan) (tasks []*task, _ error) {
 	}
 	genesis, secrets, err := authority.GenerateNetwork(rand.Reader, "directory-benchmark", epoch.LocalParameters(), addresses)
 	if err != nil {
+		return nil, err
+	}
+	genesis.RosterSampleSize = p.SampleSize
+	if err := genesis.Finalize(); err != nil {
 		return nil, err
 	}
 	for index, secret := range secrets {
