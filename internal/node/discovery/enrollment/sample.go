@@ -64,16 +64,30 @@ func (c *Client) sendRequest(ctx context.Context, s *session, checkIn *message.C
 	return &message.SampledCheckInResponse{CheckIn: *response, Token: request.Token, Role: message.RoleRosterHost}, nil
 }
 
-// recordRole keeps the token and the role of response. The response to a request for a ticket ignores a new seat offer, so it lowers no role.
+// recordRole keeps the token of response, and its role unless the request was for a ticket, which ignores a new seat offer.
 func (c *Client) recordRole(s *session, response *message.SampledCheckInResponse, isTicketRequest bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	s.token, s.isProbed = response.Token, s.isProbed || c.sample != nil && response.CheckIn.Reachable
-	if response.Role > s.role {
+	if !isTicketRequest {
+		s.setRole(response.Role)
+	}
+}
+
+// setRole requires Client.mutex.
+func (s *session) setRole(role message.PeerRole) {
+	if role > s.role {
 		signalChannel(s.roleChanged)
 	}
-	if response.Role > s.role || !isTicketRequest {
-		s.role = response.Role
+	s.role = role
+}
+
+// adoptProviderRole follows the grant of a ticket. The authorities that have not answered the request also expect a provider's check-ins.
+func (c *Client) adoptProviderRole() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, s := range c.sessions {
+		s.setRole(max(s.role, message.RoleProvider))
 	}
 }
 

@@ -53,6 +53,7 @@ func (c *Client) requestTicket(ctx context.Context, topic record.TopicID, unitCo
 	if err != nil {
 		return nil, fmt.Errorf("request ticket: %w", err)
 	}
+	c.adoptProviderRole()
 	return ticket, nil
 }
 
