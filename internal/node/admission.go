@@ -9,6 +9,7 @@ import (
 
 	"example.com/cohortnet/internal/node/discovery/address"
 	"example.com/cohortnet/internal/node/discovery/enrollment"
+	"example.com/cohortnet/internal/storage"
 )
 
 func (p *Peer) startAdmission() (err error) {
@@ -16,10 +17,12 @@ func (p *Peer) startAdmission() (err error) {
 	if config.Mode == ModeSeek {
 		return nil
 	}
+	storedTokens, _ := config.FS.ReadFile(config.getPath(hostTokenFile)) // without the file, the authorities issue new ones
 	p.admission, err = enrollment.New(enrollment.Config{
 		Genesis: config.Genesis, Client: p.client, Mux: p.mux, IdentityKey: config.Keys.Identity, SeatKey: config.Keys.Seat,
 		PublicPort: config.PublicAddress.Port(), Invitation: config.Invitation, OnAnnouncement: p.handleAnnouncement, Logger: config.Logger,
 		StartClockReading: p.clock.StartReading, OnAuthorities: p.hostnames.AddAuthorities, Headers: p.resolver,
+		StoredTokens: storedTokens, StoreTokens: p.storeHostTokens,
 	})
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidConfig, err)
@@ -29,6 +32,12 @@ func (p *Peer) startAdmission() (err error) {
 		GetReportedAddress: func() netip.AddrPort { return p.admission.Status().ObservedAddress }, TriggerCheckIn: p.admission.TriggerCheckIn,
 	})
 	return nil
+}
+
+func (p *Peer) storeHostTokens(encoded []byte) {
+	if err := storage.WriteFile(p.config.FS, p.config.getPath(hostTokenFile), encoded); err != nil {
+		p.config.Logger.Warn("cannot store the host tokens", "error", err)
+	}
 }
 
 // WaitAdmitted blocks until the directory has admitted the peer. In ModeSeek it returns at once.

@@ -21,6 +21,7 @@ import (
 const (
 	identityKeyFile       = "identity.key"
 	portFile              = "port"
+	hostTokenFile         = "host-tokens"
 	externalPortFile      = "external-port"
 	evidenceDirectory     = "evidence"
 	resolverDirectory     = "resolver"

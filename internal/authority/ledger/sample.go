@@ -164,8 +164,10 @@ func (l *Ledger) advanceSample() {
 	}
 	isFilled := 100*int64(l.estimateFromSample(sample.Next, l.slots.nextCount)) >= minFilledPercentage*int64(l.EstimateHostCount())
 	if isFilled || s.Time >= sample.StartsAt+l.Parameters().GetSampleLead().Milliseconds() {
+		previousHostCount := l.EstimateHostCount()
 		*sample = sampleState{Active: *sample.Next}
 		l.slots.activeCount, l.slots.nextCount = l.slots.nextCount, 0
+		l.countNotices(min(previousHostCount-l.EstimateHostCount(), 0)) // Hosts that left the previous sample with notice can be back.
 		l.evictIdleMembers()
 	}
 }

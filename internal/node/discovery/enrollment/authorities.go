@@ -112,6 +112,7 @@ func (c *Client) setAuthorities(authorities epoch.AuthoritySet, replacements []e
 			sessions[i] = c.sessions[previous]
 		} else {
 			sessions[i] = newSession(authority)
+			c.restoreToken(sessions[i])
 		}
 	}
 	c.authorities = authorities

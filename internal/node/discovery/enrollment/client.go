@@ -45,13 +45,17 @@ type Config struct {
 	Headers        HeaderCache
 	// OnAuthorities receives each later set of authorities. It must not call the client.
 	OnAuthorities func(epoch.AuthoritySet)
-	Logger        *slog.Logger
+	// StoreTokens, if not nil, receives the encoded host tokens, which the next run gets as StoredTokens. Its calls do not overlap.
+	StoreTokens  func([]byte)
+	StoredTokens []byte
+	Logger       *slog.Logger
 }
 
 // Client keeps one key admitted. It is safe for concurrent use.
 type Client struct {
-	config Config
-	header atomic.Pointer[epoch.Header] // the latest, or nil
+	config     Config
+	header     atomic.Pointer[epoch.Header] // the latest, or nil
+	tokenStore tokenStore
 
 	mutex        sync.Mutex
 	template     message.CheckInRequest // the fields common to all requests

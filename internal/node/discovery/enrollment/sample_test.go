@@ -24,7 +24,8 @@ type sampledDirectory struct {
 	probingCount atomic.Int64
 	hasTicket    atomic.Bool
 	// tokenCount is the number of requests with the token of their recipient.
-	tokenCount atomic.Int64
+	tokenCount   atomic.Int64
+	storedTokens atomic.Pointer[[]byte]
 }
 
 func (d *sampledDirectory) Call(ctx context.Context, to netip.AddrPort, frame []byte) ([]byte, error) {
@@ -74,12 +75,15 @@ func (d *sampledDirectory) expectCalls(t *testing.T, duration time.Duration, exp
 }
 
 // startSampledClient returns once a peer that no sample selects has checked in.
-func startSampledClient(t *testing.T, probingCount int64) *sampledDirectory {
+func startSampledClient(t *testing.T, probingCount int64, storedTokens ...byte) *sampledDirectory {
 	d := &sampledDirectory{mockDirectory: newMockDirectory(t)}
 	d.probingCount.Store(probingCount)
 	network := d.genesis.NetworkID()
 	var err error
-	d.client, err = New(Config{Genesis: d.genesis, Client: rpc.NewClient(d, network), Mux: rpc.NewMux(network), IdentityKey: getPeerKey(), SeatKey: certificate.GenerateKey()})
+	d.client, err = New(Config{
+		Genesis: d.genesis, Client: rpc.NewClient(d, network), Mux: rpc.NewMux(network), IdentityKey: getPeerKey(), SeatKey: certificate.GenerateKey(),
+		StoredTokens: storedTokens, StoreTokens: func(encoded []byte) { d.storedTokens.Store(&encoded) },
+	})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -137,5 +141,16 @@ func TestTicketShortensTheIdleInterval(t *testing.T) {
 		d.expectCalls(t, time.Second, 1)
 		d.expectCalls(t, 3*time.Minute, 0)
 		d.expectCalls(t, 2*time.Minute, 1)
+	})
+}
+
+func TestTokensOutlastARestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stored := *startSampledClient(t, 4).storedTokens.Load()
+		for length, expected := range map[int]int64{len(stored): 4, len(stored) - 1: 0} {
+			if count := startSampledClient(t, 4, stored[:length]...).tokenCount.Load(); count != expected {
+				t.Errorf("length=%d of %d: tokenCount=%d, expected %d", length, len(stored), count, expected)
+			}
+		}
 	})
 }

@@ -78,6 +78,7 @@ func (c *Client) runSession(ctx context.Context, s *session) {
 		}
 		c.recordResponse(s, response, err)
 		if err == nil {
+			c.storeTokens(s)
 			c.answerHeaderRequest(ctx, s.authority, response)
 		}
 		minDelay, retryDelay := c.recordOutcome(s, response, err), noRetry
