@@ -71,7 +71,7 @@ func (l *Ledger) startGeneration() {
 		}
 	case l.state.Time < latest.ActivatesAt+epoch.ClockAllowance:
 		if l.state.Governance.HasUnpublishedBans && l.canQueueAmendment(latest) {
-			l.draftAmendment(latest.Layout)
+			l.draftAmendment(latest.Layout, urgentLead)
 		}
 	case l.canDrawSeats():
 		l.replaceDepletedCohorts(latest)
@@ -126,22 +126,22 @@ func (l *Ledger) startRotation(latest *epoch.Header, dueIndexes []int) {
 
 // amendHeader starts a header between rotations if the demand, the replica lists, a decision or a change of authorities needs one.
 func (l *Ledger) amendHeader(latest *epoch.Header, maxCohortCount int) {
-	s, layout, hasLayoutChanged := &l.state, latest.Layout, false
+	s, layout, lead, hasLayoutChanged := &l.state, latest.Layout, int64(urgentLead), false
 	if s.Time >= s.PlannedAt+replanningDelay && l.demand.exceedsLayout(latest) {
 		s.PlannedAt = s.Time
-		layout = l.demand.planLayout(layout, layoutLimits{maxCohortCount: maxCohortCount})
+		layout, lead = l.planUrgentLayout(latest, maxCohortCount)
 		hasLayoutChanged = len(layout.ListChangedCohorts(&latest.Layout)) > 0
 	}
 	if addedIndexes := listIndexes(latest.Layout.CohortCount, layout.CohortCount); len(addedIndexes) > 0 || l.needsListHeader(latest, &layout, hasLayoutChanged) {
-		l.freezeRoster(&pendingShuffle{Layout: layout, Indexes: addedIndexes, Lead: urgentLead})
+		l.freezeRoster(&pendingShuffle{Layout: layout, Indexes: addedIndexes, Lead: lead})
 	} else if hasLayoutChanged || s.Governance.HasUnpublishedBans || len(l.Replacements()) > len(latest.Replacements) || l.hasUnpublishedDecisions(latest) {
-		l.draftAmendment(layout)
+		l.draftAmendment(layout, lead)
 	}
 }
 
 // draftAmendment drafts a header that draws no seats, and therefore keeps the parameters.
-func (l *Ledger) draftAmendment(layout epoch.Layout) {
-	l.draftHeader(l.newHeader(layout, &l.GetLatestHeader().Parameters, l.state.Time+signingAllowance+urgentLead))
+func (l *Ledger) draftAmendment(layout epoch.Layout, lead int64) {
+	l.draftHeader(l.newHeader(layout, &l.GetLatestHeader().Parameters, l.state.Time+signingAllowance+lead))
 }
 
 // listIndexes returns the integers in [start, end).
