@@ -143,8 +143,8 @@ func (v *HeaderView) ListStripes(topic record.TopicID) (stripes []StripeID) {
 		for stripe := range stripeCount {
 			stripes = append(stripes, StripeID{Topic: topic, Depth: uint8(bits.TrailingZeros(uint(stripeCount))), Index: uint8(stripe)})
 		}
-	} else if set := v.sharedStripes; set != nil && !v.IsSplit(topic) {
-		stripes = append(stripes, StripeID{IsShared: true, Depth: set.Depth, Index: set.FindStripe(merkle.Key(topic))})
+	} else if shared, found := v.FindSharedStripe(topic); found && !v.IsSplit(topic) {
+		stripes = append(stripes, shared)
 	}
 	return stripes
 }

@@ -76,6 +76,6 @@ type StripeStatus struct {
 	_ struct{} `cbor:",toarray"`
 	// ServerCount is the number of slots that should serve.
 	ServerCount uint16
-	// Capacity.ServesRecords is unset until the host has loaded the stripe.
+	// Capacity.ServesRecords is unset until the host has loaded the stripe, and Capacity.IsIdle if the client should prefer other servers.
 	Capacity
 }

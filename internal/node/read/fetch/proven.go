@@ -29,7 +29,7 @@ const (
 // startDraw replaces the proven replicas of r in the background, if they are old or too few of its servers are near.
 func (c *Client) startDraw(r *route, server netip.AddrPort) {
 	hints := c.hints.getHints(r.topic)
-	if hints.replicas.Count == 0 && !r.isSplit || time.Since(hints.drawStartedAt) < minDrawInterval {
+	if hints.replicas.Count == 0 && !r.isSplit || len(r.sharedHolders) >= minSharedServerCount || time.Since(hints.drawStartedAt) < minDrawInterval {
 		return
 	}
 	isDue := hints.pinCount > 1 && time.Since(hints.provenAt) > provenLifetime

@@ -106,7 +106,8 @@ func (c *Client) fetchBatch(ctx context.Context, topicRoute *route, pin *Pin, ba
 	if !isSpread && c.isRaceWorthwhile(r, totalLength) {
 		e.policy.InitialCount = 2
 	}
-	if !isSpread && pin.hasSpareCapacity && c.engine.IsTransferFast(totalLength) && c.engine.GetQueueDelay() <= maxQueueDelay/2 {
+	isLinkFast := c.engine.IsTransferFast(totalLength) || c.presumesFastLink(r, pin, totalLength)
+	if !isSpread && pin.hasSpareCapacity && isLinkFast && c.engine.GetQueueDelay() <= maxQueueDelay/2 {
 		e.policy.ExpectsWholeResponse, e.policy.HedgeCount = true, fetchHedgeCount
 	}
 	var callCount, unavailableCount atomic.Int32

@@ -44,6 +44,8 @@ type route struct {
 	members, successorMembers []netip.AddrPort
 	// sharedServers are near, and hold every unsplit topic of a shared stripe. They precede the holders.
 	sharedServers []netip.AddrPort
+	// sharedHolders are the shared servers among the replicas of a split topic.
+	sharedHolders []netip.AddrPort
 	// holders should have every shard of their stripe: the replicas, and the members unless the topic is split.
 	holders []netip.AddrPort
 	// tally, if not nil, makes probes ask for versions, and receives them.
@@ -73,6 +75,7 @@ func (c *Client) planRouteUnder(header *epoch.HeaderView, topic record.TopicID) 
 		}
 		r.hints = c.loadHints(r)
 		r.sharedServers = c.listSharedServers(r)
+		c.addSharedHolders(r)
 	}
 	if r.isSplit {
 		r.holders = slices.Clone(r.hints.listReplicas())

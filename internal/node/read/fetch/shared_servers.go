@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
-	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"sync"
@@ -30,24 +28,28 @@ const (
 	sharedServerCount, minSharedServerCount = 6, 1 + fetchHedgeCount
 	// minPreferredCount usable servers take precedence over a topic's own replicas.
 	minPreferredCount = 2
-	// maxSharedProbeCount bounds the probes of one refresh.
-	maxSharedProbeCount = 18
-	// A refresh follows its lookup after refreshDelay to twice that, so a client that exits after one lookup causes none.
-	refreshDelay = time.Second
-	// While a region's servers start, a refresh is repeated up to maxRefreshRetryCount times, each after about refreshRetryDelay.
-	maxRefreshRetryCount = 3
-	refreshRetryDelay    = 12 * time.Second
 )
 
-// stripeServers is what a client knows of one shared stripe. Its slice is immutable.
+// serverChoice is the part of stripeServers that a refresh replaces. Its slice is immutable.
+type serverChoice struct {
+	// addresses were ready when the list had listRoot.
+	addresses []netip.AddrPort
+	listRoot  merkle.Hash
+	// slot is uniform among the serverCount slots that serve. The client draws its servers from the page of slot, and isMoving until it has.
+	slot, serverCount int
+	isMoving          bool
+	// Before checksLoadAt, the client asks no server whether it should move.
+	checksLoadAt time.Time
+}
+
+// stripeServers is what a client knows of one shared stripe.
 type stripeServers struct {
-	// addresses were ready when the list had listRoot, and drawn when it had serverCount servers.
-	addresses   []netip.AddrPort
-	listRoot    merkle.Hash
-	serverCount int
+	serverChoice
 	refreshedAt time.Time
 	// lookupCount lookups have not been reported.
 	lookupCount int
+	// loadedServer, if it is valid, has supplied a snapshot while it was not idle.
+	loadedServer netip.AddrPort
 	// timer is set from the scheduling of a refresh until its end.
 	timer        *time.Timer
 	refreshCount int
@@ -83,17 +85,26 @@ func (c *Client) ListSharedServers(topic record.TopicID) []netip.AddrPort {
 	return cmp.Or(c.planRoute(topic), &route{}).sharedServers
 }
 
-// listSharedServers returns the usable servers of a shared stripe that contains r.topic. After a change of the depth, those of the
-// earlier stripe stand in until the new one has as many. A single one yields to many replicas of the topic.
-func (c *Client) listSharedServers(r *route) (servers []netip.AddrPort) {
+// listSharedServers returns the shared servers for an unsplit r.topic. A single one yields to many replicas of the topic.
+func (c *Client) listSharedServers(r *route) []netip.AddrPort {
 	if r.isSplit {
 		return nil
 	}
+	servers, _ := c.listStripeServers(r.topic)
+	if len(servers) < minPreferredCount && r.prefersReplicas() {
+		return nil
+	}
+	return servers
+}
+
+// listStripeServers returns the usable servers of a shared stripe that contains topic, and the number in their region. After
+// a change of the depth, those of the earlier stripe stand in until the new one has as many.
+func (c *Client) listStripeServers(topic record.TopicID) (servers []netip.AddrPort, serverCount int) {
 	c.shared.mutex.Lock()
 	defer c.shared.mutex.Unlock()
 	var refreshedAt time.Time
 	for stripe, known := range c.shared.stripes {
-		if !stripe.Contains(merkle.Key(r.topic)) {
+		if !stripe.Contains(merkle.Key(topic)) {
 			continue
 		}
 		usable := c.selectNear(slices.Clone(known.addresses))
@@ -101,13 +112,10 @@ func (c *Client) listSharedServers(r *route) (servers []netip.AddrPort) {
 			usable = usable[:min(len(usable), 1)]
 		}
 		if cmp.Or(min(len(usable), minSharedServerCount)-min(len(servers), minSharedServerCount), known.refreshedAt.Compare(refreshedAt)) > 0 {
-			servers, refreshedAt = usable, known.refreshedAt
+			servers, serverCount, refreshedAt = usable, known.serverCount, known.refreshedAt
 		}
 	}
-	if len(servers) < minPreferredCount && r.prefersReplicas() {
-		return nil
-	}
-	return servers
+	return servers, serverCount
 }
 
 // selectNear deletes from peers those that are unmeasured, distant or avoided. It leaves room for the jitter of a single measurement.
@@ -127,181 +135,30 @@ func (c *Client) selectWorking(servers []netip.AddrPort) []netip.AddrPort {
 	})
 }
 
-// findSharedSet returns the lists of the shared stripe that contains topic under the latest header, or nil.
-func (c *Client) findSharedSet(r *route) *resolver.ReplicaSet {
-	header := c.config.Resolver.GetLatestView()
-	if stripes := header.ListStripes(r.topic); len(stripes) > 0 && stripes[0].IsShared {
-		return resolver.NewReplicaSet(header, stripes[0])
-	}
-	return nil
-}
-
-// hasDistantServers reports whether some servers are nearer than others. A client's own few round trips can be alike by chance.
-func (c *Client) hasDistantServers(set *resolver.ReplicaSet) bool {
-	return set.CountRegions() > 1 || c.prober.isUseful()
-}
-
-// keepSharedServers follows a lookup under r. It schedules a refresh if the client lacks servers, their list has been redrawn,
-// or it is the client's turn to report. Where all round trips are alike, the members suffice.
-func (c *Client) keepSharedServers(r *route) {
-	if r.isSplit || r.prefersReplicas() || c.config.Options.Route != RouteReplica {
+// addSharedHolders makes the shared servers replicas of r.topic, if that is split and they follow it. A client that seldom
+// looks it up would otherwise spend two round trips on referrals and probes.
+func (c *Client) addSharedHolders(r *route) {
+	if !r.isSharedSplit() {
 		return
 	}
-	set := c.findSharedSet(r)
-	if set == nil || len(r.sharedServers) == 0 && !c.hasDistantServers(set) {
+	servers, serverCount := c.listStripeServers(r.topic)
+	if len(servers) < minPreferredCount || serverCount <= message.QuietServerCount {
 		return
 	}
-	t := &c.shared
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	known := t.stripes[set.Stripe]
-	if known == nil {
-		if t.stripes == nil {
-			t.stripes = map[epoch.StripeID]*stripeServers{}
-		}
-		known = &stripeServers{}
-		t.stripes[set.Stripe] = known // There are fewer than 2 << epoch.MaxStripeDepth.
-	}
-	if reportInterval := max(known.serverCount/message.EstimatorCount, 1); rand.N(reportInterval) == 0 {
-		known.lookupCount += reportInterval
-	}
-	region := c.getRegion(set)
-	if known.lookupCount > 0 || region < 0 || known.listRoot != set.Lists[region].Root || len(c.selectWorking(known.addresses)) < minSharedServerCount {
-		c.scheduleRefresh(r, known, refreshDelay+rand.N(refreshDelay), maxRefreshRetryCount)
+	r.sharedHolders, r.hints.retained = servers, appendDistinct(servers, r.hints.retained)
+	if len(r.hints.replicas.Addresses) == 0 {
+		r.hints.replicas = resolver.ReplicaSample{Addresses: servers, Count: len(servers)}
 	}
 }
 
-// scheduleRefresh requires c.shared.mutex.
-func (c *Client) scheduleRefresh(r *route, known *stripeServers, delay time.Duration, retryCount int) {
-	if known.timer != nil || c.shared.isClosed {
-		return
-	}
-	// The timer must not keep the route's header and addresses in memory.
-	r = &route{topic: r.topic}
-	known.timer = time.AfterFunc(delay, func() {
-		c.tasks.startTask(DefaultTimeout, func(ctx context.Context) {
-			c.shared.mutex.Lock()
-			next := *known
-			known.lookupCount = 0
-			c.shared.mutex.Unlock()
-			set := c.findSharedSet(r)
-			isStarting := set != nil && (len(next.addresses) > 0 || c.hasDistantServers(set)) && c.refreshServers(ctx, set, &next)
-			c.shared.mutex.Lock()
-			defer c.shared.mutex.Unlock()
-			known.addresses, known.listRoot, known.serverCount, known.timer = next.addresses, next.listRoot, next.serverCount, nil
-			if known.mayHaveStopped() {
-				known.refreshCount = 0
-			}
-			known.refreshedAt = time.Now()
-			if known.refreshCount++; isStarting && retryCount > 0 {
-				c.scheduleRefresh(r, known, refreshRetryDelay/2+request.AddJitter(refreshRetryDelay/2), retryCount-1)
-			}
-		})
-	})
+// isSharedSplit reports whether the topic is split, and the shared servers of a region that is not quiet follow it.
+func (r *route) isSharedSplit() bool {
+	return r.isSplit && slices.Contains(resolver.ListSharedSplitTopics(r.header), r.topic)
 }
 
-// refreshServers reports known.lookupCount to an estimator of the client's region, and updates the other fields of known.
-// It reports whether the client lacks servers that may be about to start.
-func (c *Client) refreshServers(ctx context.Context, set *resolver.ReplicaSet, known *stripeServers) (isStarting bool) {
-	working := c.selectWorking(known.addresses)
-	estimators := c.DrawNearReplicas(ctx, set, message.EstimatorCount, working)
-	region := c.getRegion(set)
-	if len(estimators) == 0 || region < 0 {
-		return true
-	}
-	list := epoch.ListID{Stripe: set.Stripe, Region: uint8(region)}
-	if known.listRoot != set.Lists[region].Root || known.mayHaveStopped() {
-		working, known.listRoot = c.probeSharedServers(ctx, list, working), set.Lists[region].Root
-	}
-	known.addresses = working
-	lacksServers := len(working) < minSharedServerCount
-	if !lacksServers && known.lookupCount == 0 {
-		return false
-	}
-	serverCount := c.queryEstimators(ctx, list, estimators, known.lookupCount, lacksServers)
-	// After growth, each client moves with the probability that spreads the load evenly.
-	hasGrown := 4*serverCount > 5*known.serverCount
-	if lacksServers || hasGrown && rand.N(serverCount) >= known.serverCount {
-		if !lacksServers {
-			working = nil
-		}
-		working = c.addSharedServers(ctx, set, list, serverCount, working)
-		if lacksServers || len(working) >= minSharedServerCount {
-			known.addresses, known.serverCount = working, serverCount
-		}
-	} else if hasGrown || serverCount > 0 && 2*serverCount < known.serverCount {
-		known.serverCount = serverCount
-	}
-	// The first reports of a region precede its servers.
-	return len(known.addresses) < minSharedServerCount && (serverCount > 0 || known.refreshCount < maxRefreshRetryCount-1)
-}
-
-// queryEstimators reports lookupCount lookups to the first of estimators, and returns the number of servers, or 0. If isNeeded
-// is set, it divides the report among three and returns their median, so that one liar costs the client no lookup.
-func (c *Client) queryEstimators(ctx context.Context, list epoch.ListID, estimators []netip.AddrPort, lookupCount int, isNeeded bool) int {
-	const medianCount = 3
-	recipients := estimators[:1]
-	if isNeeded {
-		recipients = estimators[:min(len(estimators), medianCount)]
-	}
-	weight := (lookupCount*len(estimators) + len(recipients)/2) / len(recipients)
-	probeCtx, cancel := context.WithTimeout(transport.WithCallOptions(ctx, transport.CallOptions{SmallResponse: true, IsRedundant: true}), probeTimeout)
-	defer cancel()
-	var counts []int
-	var formerEstimator netip.AddrPort
-	probe := &message.StripeProbe{List: list, Weight: uint16(min(weight, math.MaxUint16))}
-	rpc.ProbeStripe.CallEach(probeCtx, c.config.Client, recipients, probe, func(index int, status *message.StripeStatus, err error) {
-		if err == nil {
-			counts = append(counts, int(status.ServerCount))
-		} else if errors.Is(err, rpc.ErrUnavailable) {
-			formerEstimator = recipients[index]
-		}
-	})
-	if formerEstimator.IsValid() { // Lookups bring a header only for a new cohort of their topic, which can be an epoch away.
-		c.config.Resolver.PollPeer(ctx, formerEstimator)
-	}
-	if len(counts) == 0 {
-		return 0
-	}
-	slices.Sort(counts)
-	return counts[len(counts)/2]
-}
-
-// addSharedServers returns working with ready ones among the first serverCount slots of list, the nearest first.
-func (c *Client) addSharedServers(ctx context.Context, set *resolver.ReplicaSet, list epoch.ListID, serverCount int, working []netip.AddrPort) []netip.AddrPort {
-	if serverCount == 0 {
-		return working
-	}
-	candidates := slices.DeleteFunc(c.DrawNearReplicas(ctx, set, serverCount, working), func(candidate netip.AddrPort) bool {
-		return slices.Contains(working, candidate) || c.engine.GetPeer(candidate).IsAvoided()
-	})
-	// Servers that have failed this client come last.
-	slices.SortStableFunc(candidates, func(a, b netip.AddrPort) int {
-		return cmp.Compare(min(c.engine.GetPeer(a).FailedAt, 1), min(c.engine.GetPeer(b).FailedAt, 1))
-	})
-	for candidates = candidates[:min(len(candidates), maxSharedProbeCount)]; len(candidates) > 0 && len(working) <= minSharedServerCount; {
-		waveLength := min(sharedServerCount+1-len(working), len(candidates))
-		working, candidates = slices.Concat(working, c.probeSharedServers(ctx, list, candidates[:waveLength])), candidates[waveLength:]
-	}
-	return working[:min(len(working), sharedServerCount)]
-}
-
-// probeSharedServers returns those of wave that are near and serve list, the nearest first. The others start if they should.
-func (c *Client) probeSharedServers(ctx context.Context, list epoch.ListID, wave []netip.AddrPort) (ready []netip.AddrPort) {
-	ctx, cancel := context.WithTimeout(transport.WithCallOptions(ctx, transport.CallOptions{SmallResponse: true, IsRedundant: true}), probeTimeout)
-	defer cancel()
-	for _, server := range wave {
-		c.engine.RecordPreselected(server)
-	}
-	sentAt := time.Now()
-	rpc.ProbeStripe.CallEach(ctx, c.config.Client, wave, &message.StripeProbe{List: list, ExpectsServer: true}, func(index int, status *message.StripeStatus, err error) {
-		if err == nil && status.ServesRecords {
-			c.engine.RecordReplyTime(wave[index], time.Since(sentAt))
-			recordCapacity(c.engine, wave[index], &status.Capacity)
-			ready = append(ready, wave[index])
-		}
-	})
-	return c.selectNear(ready)
+// isSharedServer reports whether server is one of the client's shared servers, and should hold r.topic.
+func (r *route) isSharedServer(server netip.AddrPort) bool {
+	return slices.Contains(r.sharedServers, server) || slices.Contains(r.sharedHolders, server)
 }
 
 // listSharedHolders returns the servers that precede planMemberPass for the records of pin, or nil for the usual order. After the shared
@@ -359,4 +216,10 @@ func appendDistinct(addresses, added []netip.AddrPort) []netip.AddrPort {
 		}
 	}
 	return addresses
+}
+
+// presumesFastLink reports whether a fetch of responseLength bytes from shared servers should have the deadline and the hedges of a fast
+// link. Most of their responses are too short to be timed, so that is presumed of a link that has not shown itself to be slow.
+func (c *Client) presumesFastLink(r *route, pin *Pin, responseLength int) bool {
+	return r.isSharedServer(pin.server) && !c.engine.IsTransferSlow(responseLength)
 }

@@ -154,6 +154,7 @@ func (s *Service) startFollowers() (hasWork bool) {
 			}
 		}
 	}
+	s.addSharedAssignments(assignments, headers)
 	for topic, assigned := range assignments {
 		s.followTopic(topic, assigned)
 	}

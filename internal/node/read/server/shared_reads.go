@@ -55,13 +55,15 @@ func (s *Service) findSharedReplica(topic record.TopicID) (found *sharedstripe.R
 // addSharedProof gives view the proof of topic in a shared stripe, unless it has a better one.
 func (s *Service) addSharedProof(view *topicView, topic record.TopicID, now int64) {
 	replica, isNeeded := s.findSharedReplica(topic)
-	if replica == nil || view.proof != nil && !view.isFromSeat && view.proof.IsComplete(now) {
+	if replica == nil || view.proof != nil && !view.isFromSeat && !view.isRetired && view.proof.IsComplete(now) {
 		return
 	}
 	// The other shared servers may lack the latest version of the peer's own seat.
 	if proof := replica.GetIndexProof(topic); proof != nil && (view.proof == nil || proof.IsComplete(now+epoch.ClockAllowance) || s.fetcher.CompareProofs(proof, view.proof, now) > 0) {
 		if !isNeeded && view.proof == nil {
 			view.retirementProgress = 1
+		} else if isNeeded { // A merge retires the topic's follower.
+			view.retirementProgress = 0
 		}
 		view.proof, view.isFromSeat = proof, false
 	}

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"sync"
@@ -26,8 +27,14 @@ const (
 	// A region has at least minSharedCount servers while its lookups of a stripe exceed minSharedRate per second. Below that it is quiet.
 	minSharedRate  = 4.0
 	minSharedCount = 16
+	// The count is a multiple of sharedCountStep, so that the last page has enough servers for a seeker.
+	sharedCountStep = 8
 	// typicalSharedSampleSize records and a pin are the 12 kB of an average lookup of a small topic.
 	typicalSharedSampleSize = 25
+	// A stripe with minSlowPopulation records has sharedReserveFactor times the servers, because the load can double while more start.
+	sharedReserveFactor = 2
+	// From minCrowdedUtilization, a server tells a growing share of its seekers to draw other servers, and from busyUtilization all.
+	minCrowdedUtilization = idleUtilization + 0.05
 	// A host's reports count for at most maxHostRate lookups per second, which is less than the load of one server.
 	maxHostRate, maxReporterCount = 8, 4096
 	// A host asks the estimators at most every minEstimateInterval, and a server every estimateInterval.
@@ -47,6 +54,8 @@ type sharedSlot struct {
 	// replica is nil unless the peer serves. isNeeded is unset while it lingers.
 	replica  atomic.Pointer[sharedstripe.Replica]
 	isNeeded atomic.Bool
+	// placement is that of replica.
+	placement atomic.Pointer[follower.Placement]
 	// isSupervised is set while runSharedSlot runs.
 	isSupervised atomic.Bool
 	// serverCount is the median of the estimators' last answers.
@@ -61,6 +70,8 @@ type sharedEstimate struct {
 	// reporters holds the time from which each host's next report counts.
 	reporters *lru.Cache[limit.Host, time.Time]
 	startedAt time.Time
+	// needsReserve is set if servers are slow to start.
+	needsReserve atomic.Bool
 
 	mutex       sync.Mutex
 	load        loadEstimate
@@ -97,7 +108,10 @@ func (e *sharedEstimate) addReport(reporter netip.AddrPort, weight, agreedCount 
 			return 0
 		}
 		observed := observation{population: typicalSharedSampleSize, bitsPerSecond: egress.BitsPerSecond, isLinkLimited: egress.IsLinkLimited}
-		return max(observed.countReplicas(rate), minSharedCount)
+		if e.needsReserve.Load() {
+			rate *= sharedReserveFactor
+		}
+		return max((observed.countReplicas(rate)+sharedCountStep-1)/sharedCountStep*sharedCountStep, minSharedCount)
 	}
 	if now.Sub(e.startedAt) < estimateDelay {
 		e.serverCount = max(e.serverCount, agreedCount, countServers(minRate))
@@ -150,7 +164,11 @@ func (s *Service) handleProbeStripe(_ context.Context, client netip.AddrPort, pr
 	}
 	egress := s.fetcher.Config().Client.GetEgress()
 	serverCount, expectsServer := int(slot.serverCount.Load()), probe.ExpectsServer
+	replica := slot.replica.Load()
 	if index < message.EstimatorCount {
+		if replica != nil {
+			slot.estimate.needsReserve.Store(replica.CountRecords() >= minSlowPopulation)
+		}
 		serverCount = slot.estimate.addReport(client, int(probe.Weight), serverCount, egress)
 		expectsServer = expectsServer || serverCount > 0
 		if serverCount >= 2*max(int(slot.serverCount.Load()), 1) {
@@ -164,9 +182,8 @@ func (s *Service) handleProbeStripe(_ context.Context, client netip.AddrPort, pr
 		s.superviseSharedSlot(slot)
 	}
 	status := &message.StripeStatus{ServerCount: uint16(min(serverCount, info.Length))}
-	if replica := slot.replica.Load(); replica != nil {
-		status.ServesRecords = replica.IsReady() && slot.isNeeded.Load()
-	}
+	status.ServesRecords = replica != nil && replica.IsReady() && slot.isNeeded.Load()
+	status.IsIdle = status.ServesRecords && rand.Float64() >= (egress.Utilization-minCrowdedUtilization)/(busyUtilization-minCrowdedUtilization)
 	if egress.IsLinkLimited {
 		status.BitsPerSecond = uint32(egress.BitsPerSecond)
 	}
@@ -262,5 +279,7 @@ func (s *Service) placeSharedReplica(ctx context.Context, slot *sharedSlot, inde
 		s.config.Logger.Debug("starting a shared replica", "list", slot.list, "index", index)
 		slot.replica.Store(sharedstripe.Start(s.fetcher, slot.list, placement, isQuiet))
 	}
+	slot.placement.Store(placement)
+	s.wakeProvisioning()
 	return true
 }

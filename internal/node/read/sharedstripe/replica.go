@@ -64,6 +64,9 @@ type Replica struct {
 	// isFetchingHeaders is set while fetchHeaders runs.
 	isFetchingHeaders atomic.Bool
 
+	// recordCount is the population of the unsplit topics after the last round.
+	recordCount atomic.Int64
+
 	verifiedCount, pollCount, fetchCount, downloadCount atomic.Uint64
 
 	ctx        context.Context
@@ -100,6 +103,9 @@ func (r *Replica) SetPlacement(placement *follower.Placement, isQuiet bool) {
 
 // IsReady reports whether the replica has finished its first download.
 func (r *Replica) IsReady() bool { return r.isReady.Load() }
+
+// CountRecords returns the population of the stripe's unsplit topics, including those that are still to be downloaded.
+func (r *Replica) CountRecords() int { return int(r.recordCount.Load()) }
 
 // Stats returns the current counters.
 func (r *Replica) Stats() Stats {

@@ -96,6 +96,18 @@ func (s *store) getLatest(cohortIndex int) *version {
 	return nil
 }
 
+// countRecords returns the population of the unsplit topics in the latest versions of the cohorts with indexes.
+func (s *store) countRecords(indexes []int) (count int64) {
+	for _, index := range indexes {
+		if latest := s.getLatest(index); latest != nil {
+			for summary := range latest.State.Summaries() {
+				count += int64(summary.Count)
+			}
+		}
+	}
+	return count
+}
+
 // describeState returns what a request says of the latest version of cohortIndex.
 func (s *store) describeState(cohortIndex int) message.KnownState {
 	s.mutex.Lock()

@@ -60,6 +60,7 @@ func (r *Replica) runUpdates(ctx context.Context) {
 			r.runChildRound(ctx, parents, indexes)
 		}
 		r.startWorkers()
+		r.recordCount.Store(r.store.countRecords(indexes))
 		if !r.IsReady() && r.store.isLoaded(indexes) {
 			r.isReady.Store(true)
 		}

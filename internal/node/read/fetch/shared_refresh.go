@@ -1,0 +1,289 @@
+package fetch
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/network/request"
+	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/network/transport"
+	"example.com/cohortnet/internal/node/discovery/resolver"
+)
+
+// See spec/shared-stripes.md and journal/shared-servers-under-load.md.
+const (
+	// maxSharedProbeCount bounds the probes of one page.
+	maxSharedProbeCount = 18
+	// A refresh follows its lookup after refreshDelay to twice that, so a client that exits after one lookup causes none.
+	refreshDelay = time.Second
+	// While a region's servers start, a refresh is repeated up to maxRefreshRetryCount times, each after about refreshRetryDelay.
+	// A client without servers makes twice as many retries if the region is not quiet, because a large stripe takes longer.
+	maxRefreshRetryCount = 3
+	refreshRetryDelay    = 12 * time.Second
+	// loadCheckInterval separates two questions to loaded servers, and failedMoveDelay follows a draw of servers that were all crowded.
+	loadCheckInterval, failedMoveDelay = 10 * time.Second, 30 * time.Second
+)
+
+// findSharedSet returns the lists of the shared stripe that contains topic under the latest header, or nil.
+func (c *Client) findSharedSet(topic record.TopicID) *resolver.ReplicaSet {
+	header := c.config.Resolver.GetLatestView()
+	if stripe, found := header.FindSharedStripe(topic); found {
+		return resolver.NewReplicaSet(header, stripe)
+	}
+	return nil
+}
+
+// hasDistantServers reports whether some servers are nearer than others. A client's own few round trips can be alike by chance.
+func (c *Client) hasDistantServers(set *resolver.ReplicaSet) bool {
+	return set.CountRegions() > 1 || c.prober.isUseful()
+}
+
+// keepSharedServers follows a lookup of pin under r. It schedules a refresh if the client lacks servers, their list has been redrawn, the server
+// of pin is loaded, or it is the client's turn to report. Where all round trips are alike, the members suffice.
+func (c *Client) keepSharedServers(r *route, pin *Pin) {
+	// A split topic with few records is about to merge.
+	isShared := !r.isSplit || r.isSharedSplit() && 2*pin.CountRecords() > r.header.Parameters.SplitThreshold
+	if !isShared && len(r.sharedHolders) == 0 || r.prefersReplicas() || c.config.Options.Route != RouteReplica {
+		return
+	}
+	set := c.findSharedSet(r.topic)
+	if set == nil || len(r.sharedServers)+len(r.sharedHolders) == 0 && !c.hasDistantServers(set) {
+		return
+	}
+	t := &c.shared
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	known := t.stripes[set.Stripe]
+	if known == nil {
+		if t.stripes == nil {
+			t.stripes = map[epoch.StripeID]*stripeServers{}
+		}
+		known = &stripeServers{}
+		t.stripes[set.Stripe] = known // There are fewer than 2 << epoch.MaxStripeDepth.
+	}
+	switch reportInterval := max(known.serverCount/message.EstimatorCount, 1); {
+	case r.isSplit && len(r.sharedHolders) == 0: // The topic has its own replicas, so its client starts no shared server.
+		if time.Since(known.refreshedAt) < message.QuietLifetime {
+			return
+		}
+	case rand.N(reportInterval) == 0:
+		known.lookupCount += reportInterval
+	}
+	if r.isSharedServer(pin.server) && !r.hints.isIdle && time.Now().After(known.checksLoadAt) {
+		known.loadedServer = pin.server
+	}
+	region := c.getRegion(set)
+	if known.lookupCount > 0 || known.loadedServer.IsValid() || region < 0 || known.listRoot != set.Lists[region].Root || len(c.selectWorking(known.addresses)) < minSharedServerCount {
+		c.scheduleRefresh(r.topic, known, refreshDelay+rand.N(refreshDelay), 0)
+	}
+}
+
+// scheduleRefresh follows retryCount retries. It requires c.shared.mutex.
+func (c *Client) scheduleRefresh(topic record.TopicID, known *stripeServers, delay time.Duration, retryCount int) {
+	if known.timer != nil || c.shared.isClosed {
+		return
+	}
+	known.timer = time.AfterFunc(delay, func() {
+		c.tasks.startTask(DefaultTimeout, func(ctx context.Context) {
+			c.shared.mutex.Lock()
+			next := *known
+			known.lookupCount, known.loadedServer = 0, netip.AddrPort{}
+			c.shared.mutex.Unlock()
+			set := c.findSharedSet(topic)
+			isStarting := set != nil && (len(next.addresses) > 0 || c.hasDistantServers(set)) && c.refreshServers(ctx, set, &next)
+			c.shared.mutex.Lock()
+			defer c.shared.mutex.Unlock()
+			if known.serverChoice, known.timer = next.serverChoice, nil; known.mayHaveStopped() {
+				known.refreshCount = 0
+			}
+			known.refreshedAt = time.Now()
+			maxRetryCount := maxRefreshRetryCount
+			if known.serverCount > message.QuietServerCount && len(known.addresses) < minSharedServerCount {
+				maxRetryCount *= 2
+			}
+			if known.refreshCount++; isStarting && retryCount < maxRetryCount {
+				c.scheduleRefresh(topic, known, refreshRetryDelay/2+request.AddJitter(refreshRetryDelay/2), retryCount+1)
+			} else {
+				known.isMoving = false
+			}
+		})
+	})
+}
+
+// refreshServers reports known.lookupCount to an estimator of the client's region, and updates known.serverChoice.
+// It reports whether the client waits for servers that may be about to start.
+func (c *Client) refreshServers(ctx context.Context, set *resolver.ReplicaSet, known *stripeServers) (isStarting bool) {
+	working := c.selectWorking(known.addresses)
+	estimators := c.DrawNearReplicas(ctx, set, message.EstimatorCount, working)
+	region := c.getRegion(set)
+	if len(estimators) == 0 || region < 0 {
+		return true
+	}
+	list := epoch.ListID{Stripe: set.Stripe, Region: uint8(region)}
+	if known.listRoot != set.Lists[region].Root || known.mayHaveStopped() {
+		working, known.listRoot = slices.Concat(c.probeSharedServers(ctx, list, working)), set.Lists[region].Root
+	}
+	isCrowded := false
+	if known.loadedServer.IsValid() {
+		idle, _ := c.probeSharedServers(ctx, list, []netip.AddrPort{known.loadedServer})
+		isCrowded, known.checksLoadAt = len(idle) == 0, time.Now().Add(loadCheckInterval)
+	}
+	known.addresses = working
+	lacksServers := len(working) < minSharedServerCount
+	if !lacksServers && !isCrowded && !known.isMoving && known.lookupCount == 0 {
+		return false
+	}
+	serverCount := c.queryEstimators(ctx, list, estimators, known.lookupCount, lacksServers || known.isMoving)
+	if !lacksServers && !known.isMoving && known.hasGrown(serverCount) { // One liar would move the client to slots that do not serve.
+		serverCount = c.queryEstimators(ctx, list, estimators, 0, true)
+	}
+	if serverCount == 0 { // The first reports of a region precede its servers.
+		return lacksServers && known.refreshCount < maxRefreshRetryCount-1 && (known.lookupCount > 0 || known.refreshCount > 0)
+	}
+	known.updateSlot(serverCount)
+	switch {
+	case lacksServers || known.isMoving:
+		c.drawSharedServers(ctx, set, list, &known.serverChoice)
+	case isCrowded:
+		c.leaveCrowdedServer(ctx, set, list, &known.serverChoice)
+	}
+	return known.isMoving || len(known.addresses) < minSharedServerCount
+}
+
+func (s *serverChoice) hasGrown(serverCount int) bool { return 4*serverCount > 5*s.serverCount }
+
+// updateSlot keeps s.slot uniform among serverCount slots, and changes it for the fewest clients. It ignores small changes of the count.
+func (s *serverChoice) updateSlot(serverCount int) {
+	if !s.hasGrown(serverCount) && 2*serverCount >= s.serverCount && s.slot < serverCount {
+		return
+	}
+	if drawn := rand.N(serverCount); drawn >= s.serverCount {
+		s.slot, s.isMoving = drawn, true
+	} else if s.slot >= serverCount {
+		s.slot = drawn
+	}
+	s.serverCount = serverCount
+}
+
+// drawSharedServers completes choice.addresses from the page of choice.slot, or replaces them if choice.isMoving. While that page starts,
+// a client without servers takes some of an earlier one. It still moves later, because all clients would otherwise keep the servers that started first.
+func (c *Client) drawSharedServers(ctx context.Context, set *resolver.ReplicaSet, list epoch.ListID, choice *serverChoice) {
+	kept, missingCount := choice.addresses, sharedServerCount-len(choice.addresses)
+	if choice.isMoving {
+		missingCount = sharedServerCount
+	}
+	candidates := c.listSharedCandidates(ctx, set, list, choice, choice.slot)
+	drawn := slices.Concat(c.probeSharedCandidates(ctx, list, candidates, missingCount))
+	if choice.isMoving && len(drawn) >= minSharedServerCount {
+		kept = nil
+	}
+	choice.isMoving = choice.isMoving && len(drawn) < min(minSharedServerCount, len(candidates)/2)
+	choice.addresses = slices.Concat(kept, drawn)
+	if len(choice.addresses) < minSharedServerCount && choice.slot >= epoch.ListPageLength {
+		candidates = c.listSharedCandidates(ctx, set, list, choice, rand.N(choice.slot/2))
+		choice.addresses = append(choice.addresses, slices.Concat(c.probeSharedCandidates(ctx, list, candidates, sharedServerCount-len(choice.addresses)))...)
+	}
+	choice.addresses = choice.addresses[:min(len(choice.addresses), sharedServerCount)]
+}
+
+// leaveCrowdedServer replaces choice.addresses with servers of a random page, if several of those are idle. One wave
+// of probes per failedMoveDelay adds little to an overload of all servers.
+func (c *Client) leaveCrowdedServer(ctx context.Context, set *resolver.ReplicaSet, list epoch.ListID, choice *serverChoice) {
+	slot := rand.N(choice.serverCount)
+	candidates := c.listSharedCandidates(ctx, set, list, choice, slot)
+	idle, crowded := c.probeSharedServers(ctx, list, candidates[:min(len(candidates), sharedServerCount+2)])
+	if len(idle) < minPreferredCount || len(idle)+len(crowded) < minSharedServerCount {
+		choice.checksLoadAt = time.Now().Add(failedMoveDelay)
+		return
+	}
+	choice.slot, choice.addresses = slot, slices.Concat(idle, crowded)[:min(max(len(idle), minSharedServerCount), sharedServerCount)]
+}
+
+// listSharedCandidates returns the serving hosts in the page of slot that choice lacks, in random order. Those that have failed this client come last.
+func (c *Client) listSharedCandidates(ctx context.Context, set *resolver.ReplicaSet, list epoch.ListID, choice *serverChoice, slot int) []netip.AddrPort {
+	start := slot / epoch.ListPageLength * epoch.ListPageLength
+	page, _ := set.FetchCandidates(ctx, c.config.Resolver.Lists(), int(list.Region), start, min(start+epoch.ListPageLength, choice.serverCount), choice.addresses...) // A retry follows.
+	candidates := slices.DeleteFunc(resolver.SampleAddresses(page, len(page)), func(candidate netip.AddrPort) bool {
+		return slices.Contains(choice.addresses, candidate) || c.engine.GetPeer(candidate).IsAvoided()
+	})
+	slices.SortStableFunc(candidates, func(a, b netip.AddrPort) int {
+		return cmp.Compare(min(c.engine.GetPeer(a).FailedAt, 1), min(c.engine.GetPeer(b).FailedAt, 1))
+	})
+	return candidates[:min(len(candidates), maxSharedProbeCount)]
+}
+
+// probeSharedCandidates is probeSharedServers in waves, until it has found nearly missingCount servers. A first wave without
+// any ends it if candidates has several more, because their page is then probably starting.
+func (c *Client) probeSharedCandidates(ctx context.Context, list epoch.ListID, candidates []netip.AddrPort, missingCount int) (idle, crowded []netip.AddrPort) {
+	for foundCount := 0; len(candidates) > 0 && foundCount < missingCount-1; {
+		waveLength := min(missingCount+1-foundCount, len(candidates))
+		foundIdle, foundCrowded := c.probeSharedServers(ctx, list, candidates[:waveLength])
+		idle, crowded, candidates = append(idle, foundIdle...), append(crowded, foundCrowded...), candidates[waveLength:]
+		if foundCount = len(idle) + len(crowded); foundCount == 0 && waveLength > sharedServerCount && len(candidates) > minSharedServerCount {
+			break
+		}
+	}
+	return idle, crowded
+}
+
+// queryEstimators reports lookupCount lookups to the first of estimators, and returns the number of servers, or 0. If isNeeded
+// is set, it divides the report among three and returns their median, so that one liar costs the client no lookup.
+func (c *Client) queryEstimators(ctx context.Context, list epoch.ListID, estimators []netip.AddrPort, lookupCount int, isNeeded bool) int {
+	const medianCount = 3
+	recipients := estimators[:1]
+	if isNeeded {
+		recipients = estimators[:min(len(estimators), medianCount)]
+	}
+	weight := (lookupCount*len(estimators) + len(recipients)/2) / len(recipients)
+	probeCtx, cancel := context.WithTimeout(transport.WithCallOptions(ctx, transport.CallOptions{SmallResponse: true, IsRedundant: true}), probeTimeout)
+	defer cancel()
+	var counts []int
+	var formerEstimator netip.AddrPort
+	probe := &message.StripeProbe{List: list, Weight: uint16(min(weight, math.MaxUint16))}
+	rpc.ProbeStripe.CallEach(probeCtx, c.config.Client, recipients, probe, func(index int, status *message.StripeStatus, err error) {
+		if err == nil {
+			counts = append(counts, int(status.ServerCount))
+		} else if errors.Is(err, rpc.ErrUnavailable) {
+			formerEstimator = recipients[index]
+		}
+	})
+	if formerEstimator.IsValid() { // Lookups bring a header only for a new cohort of their topic, which can be an epoch away.
+		c.config.Resolver.PollPeer(ctx, formerEstimator)
+	}
+	if len(counts) == 0 {
+		return 0
+	}
+	slices.Sort(counts)
+	return counts[len(counts)/2]
+}
+
+// probeSharedServers returns those of wave that are near and serve list, the nearest first. The others start if they should.
+func (c *Client) probeSharedServers(ctx context.Context, list epoch.ListID, wave []netip.AddrPort) (idle, crowded []netip.AddrPort) {
+	ctx, cancel := context.WithTimeout(transport.WithCallOptions(ctx, transport.CallOptions{SmallResponse: true, IsRedundant: true}), probeTimeout)
+	defer cancel()
+	for _, server := range wave {
+		c.engine.RecordPreselected(server)
+	}
+	sentAt := time.Now()
+	rpc.ProbeStripe.CallEach(ctx, c.config.Client, wave, &message.StripeProbe{List: list, ExpectsServer: true}, func(index int, status *message.StripeStatus, err error) {
+		if err != nil || !status.ServesRecords {
+			return
+		}
+		c.engine.RecordReplyTime(wave[index], time.Since(sentAt))
+		if recordCapacity(c.engine, wave[index], &status.Capacity); status.IsIdle {
+			idle = append(idle, wave[index])
+		} else {
+			crowded = append(crowded, wave[index])
+		}
+	})
+	return c.selectNear(idle), c.selectNear(crowded)
+}
