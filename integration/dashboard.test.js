@@ -1,11 +1,10 @@
-// Drives the dashboard in headless Chromium. $CHROMIUM is its path; the default is "chromium" on PATH.
+// Drives the dashboard in headless Chromium.
 
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
 import { createHash } from "node:crypto";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { chromium } from "playwright-core";
+import { startBrowser } from "./browser.js";
 import { startDevnet, startProcess, writeRegistration } from "./devnet.js";
 
 const MARKUP_TOPIC = `</title><img src=x onerror="alert(1)"> & 'a/b?c#d'`;
@@ -14,11 +13,7 @@ const MARKUP_TAGS = ["<script>alert(2)</script>", `"><svg onload=alert(3)>`, "&l
 test("dashboard", async (context) => {
   const devnet = await startDevnet(context, "--topic=workers=32", "--split-threshold=20");
   const [apiURL] = devnet.api_urls;
-  const browser = await chromium.launch({
-    executablePath: process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
-    args: ["--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"],
-  });
-  context.after(() => browser.close());
+  const browser = await startBrowser(context);
   const page = await browser.newPage({ permissions: ["clipboard-read", "clipboard-write"] });
   page.setDefaultTimeout(90_000);
   /** @type {string[]} */

@@ -47,7 +47,9 @@ func certifyTopic(tb testing.TB, networkName string, editManifest func([]snapsho
 }
 
 // certifyProviders is certifyTopic for any four members and any number of providers.
-func certifyProviders(tb testing.TB, networkName string, members []fixture.Peer, providerCount int, editManifest func([]snapshot.ManifestEntry)) *certifiedTopic {
+func certifyProviders(tb testing.TB, networkName string, members []fixture.Peer, providerCount int,
+	editManifest func([]snapshot.ManifestEntry), editContents ...func(int, *record.Content),
+) *certifiedTopic {
 	directory := fixture.NewDirectory()
 	topic := &certifiedTopic{root: epoch.GetRootShard(must(record.NewTopicID(topicName))), genesis: &epoch.Genesis{
 		Version:     epoch.GenesisVersion,
@@ -65,7 +67,7 @@ func certifyProviders(tb testing.TB, networkName string, members []fixture.Peer,
 	topic.descriptor = codec.Encode(directory.FindCohort(cohortID).Descriptor)
 
 	for index := range providerCount {
-		topic.entries = append(topic.entries, directory.NewEntry(index, topic.root.Topic, certifiedAt, []int64{shortLease, longLease}[index%2]))
+		topic.entries = append(topic.entries, directory.NewEntry(index, topic.root.Topic, certifiedAt, []int64{shortLease, longLease}[index%2], editContents...))
 	}
 	topic.entries = append(topic.entries, directory.NewEntry(providerCount, topic.root.Topic, certifiedAt, 0))
 	topic.state = topic.state.Merge(snapshot.Scope{Parameters: &topic.genesis.Parameters, Header: header}, topic.entries, certifiedAt)
