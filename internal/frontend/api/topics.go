@@ -3,6 +3,7 @@ package api
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/frontend/cidtopic"
@@ -12,7 +13,7 @@ const maxTopicNameCount = 64
 
 // AddTopicName adds name to NodeStatus.Topics, until later names have displaced it.
 func (l *Lookups) AddTopicName(name string) {
-	if id, err := record.NewTopicID(name); err == nil && name != cidtopic.FormatID(id) {
+	if id, err := record.NewTopicID(name); err == nil && !strings.EqualFold(name, cidtopic.FormatID(id)) {
 		l.topicNames.Add(name, struct{}{})
 	}
 }
