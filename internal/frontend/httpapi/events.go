@@ -18,6 +18,8 @@ import (
 const (
 	// heartbeatInterval is well below the idle timeouts of common proxies.
 	heartbeatInterval = 15 * time.Second
+	// flushDelay saves a system call for each further event of a snapshot.
+	flushDelay = 2 * time.Millisecond
 	// confirmSnapshotsHeader sets seeker.WatchOptions.ConfirmSnapshots. Earlier releases ignore it, but would reject a parameter.
 	confirmSnapshotsHeader = "Cohortnet-Confirm-Snapshots"
 )
@@ -42,29 +44,49 @@ func (h *handlers) streamEvents(writer http.ResponseWriter, request *http.Reques
 	_ = writeEvents(writer, h.service.IterateEvents(ctx, request.PathValue("topic"), options)) // fails only if the client has disconnected or ctx has ended
 }
 
-// writeEvents takes each event only after it has sent the previous one, so that none ages in a queue.
+// writeEvents takes each event only after it has written the previous one, so that none ages in a queue.
 func writeEvents(writer http.ResponseWriter, events iter.Seq2[api.Event, error]) error {
-	var mutex sync.Mutex
-	sendData := func(write func() error) error {
-		mutex.Lock()
-		defer mutex.Unlock()
-		if err := write(); err != nil {
-			return err
-		}
-		return http.NewResponseController(writer).Flush()
-	}
+	stream := &eventStream{writer: writer}
+	defer stream.flushData()
 	defer repeatInBackground(heartbeatInterval, func() {
-		_ = sendData(func() error { return writeHeartbeat(writer) }) // The server cancels the request after a failed write.
+		_ = stream.sendData(func() error { return writeHeartbeat(writer) }) // The server cancels the request after a failed write.
 	})()
 	for event, err := range events {
 		if err == nil {
-			err = sendData(func() error { return writeLine(writer, event) })
+			err = stream.sendData(func() error { return writeLine(writer, event) })
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// eventStream flushes the writes of flushDelay together. It is safe for concurrent use.
+type eventStream struct {
+	mutex  sync.Mutex
+	writer http.ResponseWriter
+	// flushTimer is nil while nothing is buffered, so writer is not used after the handler's last flushData.
+	flushTimer *time.Timer
+}
+
+func (s *eventStream) sendData(write func() error) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.flushTimer == nil {
+		s.flushTimer = time.AfterFunc(flushDelay, s.flushData)
+	}
+	return write()
+}
+
+func (s *eventStream) flushData() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.flushTimer != nil {
+		s.flushTimer.Stop()
+		s.flushTimer = nil
+		_ = http.NewResponseController(s.writer).Flush() // The server cancels the request after a failed write.
+	}
 }
 
 // writeHeartbeat writes a space. JSON parsers skip it at the start of the next line, whereas many fail on an empty line.

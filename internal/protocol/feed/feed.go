@@ -2,7 +2,8 @@
 //
 // A Feed holds two views: that of its source, and the one to which the delivered events add up. It
 // queues no events. Each one is derived from the difference between the views at the time of its
-// delivery, so a slow receiver skips intermediate states. Times are Unix milliseconds.
+// delivery, so a slow receiver skips intermediate states. Feeds can share the view of their source. Each
+// then holds one byte per provider, and the listings that its receiver has not caught up with. Times are Unix milliseconds.
 package feed
 
 import (
@@ -43,7 +44,8 @@ type Event[Provider any] struct {
 	// CheckedAt is the time at which the event was derived. It must not be delivered after ValidUntil.
 	CheckedAt, ValidUntil int64
 
-	subject *entry[Provider]
+	slot    int32
+	listing *Listing[Provider] // nil for a removal
 }
 
 // Source describes the source's view at the time Now.
@@ -68,34 +70,21 @@ type Listing[Provider any] struct {
 	MatchesUntil int64
 }
 
-// difference is what separates the two views of one provider, by descending priority. Removals come
-// first, so that the population never overshoots. Renewals come last, because a receiver that is
-// slower than they arrive would otherwise never be synchronized.
-type difference int
-
-const (
-	differenceRemoval difference = iota
-	differenceContent
-	differenceRenewal
-	differenceNone
-)
-
-type entry[Provider any] struct {
-	latest, delivered Listing[Provider]
-	isQueued          [differenceNone]bool
-}
-
-func (e *entry[Provider]) isDelivered() bool { return e.delivered.MatchesUntil != 0 }
-
 // Feed is not safe for concurrent use.
 type Feed[Provider any] struct {
 	confirmsSnapshots bool
 
-	source    Source
-	scannedAt int64
-	entries   map[record.PublicKey]*entry[Provider]
-	// queues holds the entries that had each difference when they were last examined, oldest first.
-	queues [differenceNone][]*entry[Provider]
+	source Source
+	views  views[Provider]
+	// slotsByKey and freeSlots are used only by SetListing.
+	slotsByKey map[record.PublicKey]int32
+	freeSlots  []int32
+
+	// expiring holds the delivered slots that can expire within fullScanInterval of fullyScannedAt.
+	expiring                  []int32
+	scannedAt, fullyScannedAt int64
+	// queues holds the slots that had each difference when they were last examined, oldest first.
+	queues [differenceNone][]int32
 
 	population int
 	state      EventKind
@@ -108,26 +97,35 @@ type Feed[Provider any] struct {
 // New returns an empty feed. With confirmsSnapshots, EventSynchronized follows the changes and renewals
 // of every snapshot, so that the receiver can be the source of another feed.
 func New[Provider any](confirmsSnapshots bool) *Feed[Provider] {
-	return &Feed[Provider]{confirmsSnapshots: confirmsSnapshots, entries: map[record.PublicKey]*entry[Provider]{}}
+	return &Feed[Provider]{confirmsSnapshots: confirmsSnapshots, slotsByKey: map[record.PublicKey]int32{}}
 }
 
-// SetListing replaces the provider with key in the source's view.
+// SetListing replaces the provider with key in the source's view. A feed uses either SetListing or SetSharedView.
 func (f *Feed[Provider]) SetListing(key record.PublicKey, listing Listing[Provider]) {
-	changed := f.entries[key]
-	if changed == nil {
-		changed = &entry[Provider]{}
-		f.entries[key] = changed
+	slot, isKnown := f.slotsByKey[key]
+	if last := len(f.freeSlots) - 1; !isKnown && last >= 0 {
+		slot, f.freeSlots = f.freeSlots[last], f.freeSlots[:last]
+	} else if !isKnown {
+		slot = f.views.appendSlot()
 	}
-	changed.latest = listing
-	f.enqueueEntry(changed)
+	f.slotsByKey[key] = slot
+	f.views.replaceListing(slot, &listing, listing.MatchesUntil)
+	f.views.listings[slot] = &listing
+	f.examineSlot(slot)
+}
+
+// SetSharedView replaces the source's view with listings, which nobody may modify afterwards. It is no shorter than the previous
+// one, and has nil for a free slot. A provider keeps its slot while it is listed, and an unchanged listing its pointer.
+// computeMatchExpiry returns MatchesUntil for this feed, and is called once per new listing.
+func (f *Feed[Provider]) SetSharedView(listings []*Listing[Provider], computeMatchExpiry func(record.Record) int64) {
+	for _, slot := range f.views.replaceListings(listings, computeMatchExpiry) {
+		f.examineSlot(slot)
+	}
 }
 
 // Peek returns the event to deliver at source.Now, if there is one.
 func (f *Feed[Provider]) Peek(source Source) (event Event[Provider], found bool) {
-	needsScan := source.isFresh() != f.source.isFresh() || source.Now < f.scannedAt || source.Now >= f.scannedAt+ScanInterval
-	if f.source = source; needsScan {
-		f.scanEntries()
-	}
+	f.setSource(source)
 	event = Event[Provider]{Population: f.population, CheckedAt: source.Now, ValidUntil: math.MaxInt64}
 	isCaughtUp := f.recordProgress()
 	switch {
@@ -141,18 +139,19 @@ func (f *Feed[Provider]) Peek(source Source) (event Event[Provider], found bool)
 		event.Kind, event.ValidUntil = EventSynchronized, source.FreshUntil
 		return event, true
 	}
-	subject, kind := f.findNextEntry()
-	event.subject = subject
+	slot, kind := f.findNextSlot()
+	event.slot = slot
 	switch kind {
 	case differenceNone:
 		return event, false
 	case differenceRemoval:
-		event.Kind, event.Provider, event.Population = EventRemoved, subject.delivered.Provider, f.population-1
+		event.Kind, event.Provider, event.Population = EventRemoved, f.views.getDelivered(slot).Provider, f.population-1
 		return event, true
 	}
-	event.Kind, event.Provider = EventUpdated, subject.latest.Provider
-	event.ValidUntil = min(source.FreshUntil, subject.latest.MatchesUntil-epoch.ClockAllowance-1)
-	if !subject.isDelivered() {
+	event.listing = f.views.getLatest(slot)
+	event.Kind, event.Provider = EventUpdated, event.listing.Provider
+	event.ValidUntil = min(source.FreshUntil, event.listing.MatchesUntil-epoch.ClockAllowance-1)
+	if f.views.getDelivered(slot) == nil {
 		event.Kind, event.Population = EventAdded, f.population+1
 	}
 	return event, true
@@ -162,10 +161,9 @@ func (f *Feed[Provider]) Peek(source Source) (event Event[Provider], found bool)
 func (f *Feed[Provider]) Commit(event Event[Provider]) {
 	f.population, f.confirmedUntil = event.Population, 0
 	switch event.Kind {
-	case EventAdded, EventUpdated:
-		event.subject.delivered = event.subject.latest
-	case EventRemoved:
-		event.subject.delivered = Listing[Provider]{}
+	case EventAdded, EventUpdated, EventRemoved:
+		f.views.setDelivered(event.slot, event.listing)
+		f.examineSlot(event.slot)
 	case EventSynchronized:
 		f.state, f.confirmedUntil = event.Kind, event.ValidUntil
 	case EventStale:
@@ -176,69 +174,10 @@ func (f *Feed[Provider]) Commit(event Event[Provider]) {
 
 // recordProgress reports whether the delivered view equals a fresh snapshot, and then updates f.synchronizedUntil.
 func (f *Feed[Provider]) recordProgress() (isCaughtUp bool) {
-	_, kind := f.findNextEntry()
+	_, kind := f.findNextSlot()
 	isCaughtUp = f.source.isFresh() && !f.source.IsPartial && (kind == differenceNone || kind == differenceRenewal && !f.confirmsSnapshots)
 	if isCaughtUp {
 		f.synchronizedUntil = f.source.FreshUntil
 	}
 	return isCaughtUp
-}
-
-// compareViews judges e at f.source.Now. A source that is not fresh can still list a withdrawn or
-// replaced record, so only removals count then, and no renewal prevents one.
-func (f *Feed[Provider]) compareViews(e *entry[Provider]) difference {
-	current := &e.latest
-	if !f.source.isFresh() {
-		current = &e.delivered
-	}
-	switch isMatched := f.source.Now+epoch.ClockAllowance < min(current.MatchesUntil, e.latest.MatchesUntil); {
-	case !isMatched && e.isDelivered():
-		return differenceRemoval
-	case !isMatched:
-		return differenceNone
-	case !e.isDelivered():
-		return differenceContent
-	case current.Record.IssuedAt() == e.delivered.Record.IssuedAt() && current.Record.HasSameContent(e.delivered.Record):
-		return differenceNone
-	case current.Record.HasSameAdvertisement(e.delivered.Record):
-		return differenceRenewal
-	}
-	return differenceContent
-}
-
-func (f *Feed[Provider]) enqueueEntry(e *entry[Provider]) {
-	if kind := f.compareViews(e); kind != differenceNone && !e.isQueued[kind] {
-		e.isQueued[kind], f.queues[kind] = true, append(f.queues[kind], e)
-	}
-}
-
-// scanEntries finds the differences that result from f.source alone, and drops the entries that are in neither view.
-func (f *Feed[Provider]) scanEntries() {
-	f.scannedAt = f.source.Now
-	for key, e := range f.entries {
-		if e.latest.MatchesUntil == 0 && !e.isDelivered() {
-			delete(f.entries, key)
-		}
-		f.enqueueEntry(e)
-	}
-}
-
-// findNextEntry returns the oldest entry with the difference of highest priority, or nil and differenceNone.
-func (f *Feed[Provider]) findNextEntry() (*entry[Provider], difference) {
-	for kind := differenceRemoval; kind < differenceNone; {
-		queue := f.queues[kind]
-		if len(queue) == 0 {
-			f.queues[kind] = nil
-			kind++
-			continue
-		}
-		first := queue[0]
-		if f.compareViews(first) == kind {
-			return first, kind
-		}
-		first.isQueued[kind], f.queues[kind] = false, queue[1:]
-		f.enqueueEntry(first)
-		kind = differenceRemoval
-	}
-	return nil, differenceNone
 }

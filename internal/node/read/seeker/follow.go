@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"weak"
 
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/node/read/follower"
@@ -13,10 +14,11 @@ import (
 // ErrClosed reports that the seeker or the follower was closed.
 var ErrClosed = errors.New("topic is no longer followed")
 
-// followedTopic is shared by all open Followers of one topic. Seeker.mutex guards referenceCount.
+// followedTopic is shared by all open Followers of one topic. Seeker.mutex guards referenceCount and view.
 type followedTopic struct {
 	follower       *follower.Follower
 	referenceCount int
+	view           weak.Pointer[watchView] // lives as long as a watcher
 }
 
 // Follower keeps a local replica of one topic until Close.

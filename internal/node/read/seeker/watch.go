@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"time"
+	"weak"
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
@@ -44,17 +45,38 @@ type WatchOptions struct {
 // watcher makes a local replica the source of a feed.
 type watcher struct {
 	follower *Follower
-	view     watchView
+	view     *watchView
+	filter   sampling.Filter
+	feed     *feed.Feed[Provider]
+	// applied is the last snapshot in feed, which yields complete results until freshUntil.
+	applied    *mergedSnapshot
+	freshUntil int64
 	// startupDeadline is the time until which a watch without any snapshot reports nothing.
 	startupDeadline time.Time
 	// wasClockVerified is the result of the previous check.
 	wasClockVerified bool
-	// discardCount is the follower.State.DiscardCount that view reflects.
+	// discardCount is the follower.State.DiscardCount that freshUntil reflects.
 	discardCount int
 }
 
 func (s *Seeker) newWatcher(topic record.TopicID, options WatchOptions) *watcher {
-	return &watcher{follower: s.Follow(topic), view: newWatchView(options), startupDeadline: time.Now().Add(s.fetcher.Config().Options.Timeout)}
+	w := &watcher{
+		follower: s.Follow(topic), filter: options.Filter, feed: feed.New[Provider](options.ConfirmSnapshots),
+		startupDeadline: time.Now().Add(s.fetcher.Config().Options.Timeout),
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if w.view = w.follower.shared.view.Value(); w.view == nil {
+		w.view = newWatchView()
+		w.follower.shared.view = weak.Make(w.view)
+	}
+	return w
+}
+
+// getTimeUntilScan aligns the timers of all idle watchers, so that one wake-up of the process serves them.
+func getTimeUntilScan() time.Duration {
+	const interval = feed.ScanInterval * time.Millisecond
+	return interval - time.Duration(time.Now().UnixNano())%interval
 }
 
 // IterateEvents yields the matching providers of topic, and then their changes, until ctx ends or the
@@ -69,11 +91,11 @@ func (s *Seeker) IterateEvents(ctx context.Context, topic record.TopicID, option
 			if !found {
 				select {
 				case <-changed:
-				case <-time.After(feed.ScanInterval * time.Millisecond):
+				case <-time.After(getTimeUntilScan()):
 				case <-w.follower.shared.follower.Done():
 				case <-ctx.Done():
 				}
-			} else if w.view.feed.Commit(event); !yield(event) {
+			} else if w.feed.Commit(event); !yield(event) {
 				return
 			}
 		}
@@ -101,7 +123,7 @@ func WatchAs[Converted any](ctx context.Context, s *Seeker, topic record.TopicID
 			}
 			select {
 			case receiver <- convert(event):
-				w.view.feed.Commit(event)
+				w.feed.Commit(event)
 			case <-changed:
 			case <-time.After(time.Duration(timeout) * time.Millisecond):
 			case <-w.follower.shared.follower.Done():
@@ -140,26 +162,26 @@ func (w *watcher) isRunning(ctx context.Context) bool {
 // peekEvent returns the event to deliver now, if there is one.
 func (w *watcher) peekEvent(ctx context.Context) (Event, bool) {
 	fetcher := w.follower.seeker.fetcher
-	state := w.follower.shared.follower.GetState()
-	if state.DiscardCount != w.discardCount {
-		w.discardCount = state.DiscardCount
-		w.view.resetTimestamps()
+	merged, discardCount := w.view.mergeLatest(w.follower.shared.follower, fetcher.Now())
+	if discardCount != w.discardCount {
+		w.discardCount, w.freshUntil = discardCount, 0
 	}
 	// Checking the endorsements of a large topic can take seconds, so the clock is read afterwards.
-	if latest := state.Latest; latest != nil && latest.Pin.IsComplete(fetcher.Now()) {
-		w.view.applySnapshot((*Snapshot)(latest))
+	if merged != nil && merged != w.applied {
+		w.applied, w.freshUntil = merged, merged.computeFreshUntil(&w.filter)
+		w.feed.SetSharedView(merged.listings, w.filter.ComputeMatchExpiry)
 	}
-	if w.view.applied == nil && time.Now().Before(w.startupDeadline) {
-		return w.view.feed.Peek(feed.Source{Now: fetcher.Now()})
+	if w.applied == nil && time.Now().Before(w.startupDeadline) {
+		return w.feed.Peek(feed.Source{Now: fetcher.Now()})
 	}
 	isClockVerified := w.checkClock(ctx)
-	source := feed.Source{Now: fetcher.Now(), FreshUntil: w.view.freshUntil}
-	if w.view.applied != nil && (!isClockVerified || w.view.applied.Pin.IsFromFuture(source.Now)) {
+	source := feed.Source{Now: fetcher.Now(), FreshUntil: w.freshUntil}
+	if w.applied != nil && (!isClockVerified || w.applied.source.Pin.IsFromFuture(source.Now)) {
 		source.FreshUntil, source.StaleReason = 0, fetch.ErrClock.Error()
 	} else if source.Now > source.FreshUntil {
 		source.StaleReason = w.follower.describeLag()
 	}
-	return w.view.feed.Peek(source)
+	return w.feed.Peek(source)
 }
 
 // checkClock waits only for the first check after a successful one.
