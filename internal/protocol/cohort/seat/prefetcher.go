@@ -6,7 +6,8 @@ import (
 )
 
 // A pass starts at a random time between its lead and half of that before the cohort starts, in milliseconds.
-// The first one moves the state, and the second one what changed meanwhile.
+// The first one moves the state, and the second one what changed meanwhile. A seat that learns of its cohort later starts the first
+// at once: the header and the descriptor have arrived at random times, and the largest state needs all of the remaining time.
 const (
 	firstPassLead  = 24_000
 	secondPassLead = 5_000
@@ -39,7 +40,9 @@ func newPrefetcher(env *environment, images *imageFetcher) *prefetcher {
 	p := &prefetcher{environment: env, images: images}
 	for _, gap := range env.ancestry.InitialGaps() {
 		f := &prefetch{source: gap.Source}
-		p.schedulePass(f, firstPassLead)
+		if p.schedulePass(f, firstPassLead); p.startsAt-p.now < firstPassLead {
+			p.startTimer(&f.pollTimer, 1)
+		}
 		p.prefetches = append(p.prefetches, f)
 	}
 	return p
