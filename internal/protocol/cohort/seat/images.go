@@ -123,6 +123,10 @@ func (f *imageFetcher) startJob(request imageRequest) *imageJob {
 	}
 	if request.purpose == forPrefetch {
 		config.Concurrency = prefetchConcurrency
+	} else { // An unfinished prefetch would ask for the same pages at the same time.
+		for _, job := range f.jobs {
+			job.owners = slices.DeleteFunc(job.owners, func(owner imageOwner) bool { return owner.purpose == forPrefetch && owner.source == checkpoint.Cohort })
+		}
 	}
 	if request.purpose == forRestore {
 		config.MinHedgeDelay = restoreHedgeDelay
