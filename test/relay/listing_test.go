@@ -92,3 +92,20 @@ func TestRelayForwardsToTheHostsOfReplicaLists(t *testing.T) {
 		}
 	})
 }
+
+func TestRelayForwardsToTheReplicasOfEveryStripe(t *testing.T) {
+	const sampleCount = 40
+	synctest.Test(t, func(t *testing.T) {
+		network := readnet.Start(t, readnet.Options{ProviderCount: sampleCount, Depth: 1, StripeDepth: 2, RosterSize: 80, PoolSize: 16})
+		forwarded := newForwardedNetwork(network)
+		client := forwarded.newClient(network)
+		cache := resolver.New(resolver.Config{Genesis: network.Genesis, Now: time.Now, Client: client, IsLookupOnly: true})
+		relayed := network.NewSeeker(func(config *seeker.Config) { config.Client, config.Resolver = client, cache })
+		if result, err := relayed.Sample(t.Context(), network.Topic, seeker.SampleOptions{Count: sampleCount}); err != nil || len(result.Providers) != sampleCount {
+			t.Fatalf("err=%v, expected providerCount=%d", err, sampleCount)
+		}
+		if rejection := forwarded.rejection.Load(); rejection != nil || relayed.Stats().Fallbacks > 0 {
+			t.Errorf("rejection=%v, fallbackCount=%d, expected none", rejection, relayed.Stats().Fallbacks)
+		}
+	})
+}

@@ -87,3 +87,26 @@ func TestLiarsThatNeverLeaveGainFewSlots(t *testing.T) {
 		t.Errorf("liarShare=%.3f, expected 0.19 to 0.22", share)
 	}
 }
+
+func TestStepEndsAnEighthOfTheTermsOfEachStripe(t *testing.T) {
+	const depth, stripeLength = 3, epoch.MaxReplicaPoolSize >> 3
+	draw := Draw{Hosts: newHosts(0, 20_000), Depths: []uint8{depth}}
+	before := draw.UpdateLists(make([]epoch.AddressList, 1))
+	draw.Seed, draw.Step = [32]byte{1}, 1
+	after := draw.UpdateLists(before)
+	if countDistinct(after[0]) != stripeLength<<depth {
+		t.Fatalf("distinctCount=%d, expected %d", countDistinct(after[0]), stripeLength<<depth)
+	}
+	formerLists := SplitList(before[0], depth)
+	for stripe, list := range SplitList(after[0], depth) {
+		changedCount := 0
+		for slot, host := range list {
+			if host != formerLists[stripe][slot] {
+				changedCount++
+			}
+		}
+		if changedCount > stripeLength/TermCount || changedCount < stripeLength/TermCount-2 {
+			t.Errorf("stripe=%d: changedCount=%d, expected %d", stripe, changedCount, stripeLength/TermCount)
+		}
+	}
+}

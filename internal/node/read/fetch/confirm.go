@@ -125,6 +125,11 @@ func (s *pinSearch) confirmVersion(ctx context.Context, offered *Pin) *Pin {
 	if !r.needsConfirmation() {
 		return offered
 	}
+	// If one stripe lags, all others offer a version that it lacks. Their repetitions must not use up the offers.
+	isRepeated := slices.ContainsFunc(s.unconfirmed, func(earlier *Pin) bool { return earlier.VersionID == offered.VersionID })
+	if votes := s.tally.countVotes(offered.VersionID); r.stripeDepth > 0 && isRepeated && votes.getMargin() < minMargin && s.requestCommonVersion() {
+		return nil
+	}
 	ctx, span := trace.Start(ctx, trace.Probes)
 	defer span.End()
 	offeredAt := time.Now()

@@ -75,7 +75,7 @@ func (t hintTable) setReplicas(topic record.TopicID, sample resolver.ReplicaSamp
 		hints.grownAt = time.Now()
 	}
 	hints.replicas, hints.sampledAt = resolver.ReplicaSample{Addresses: sample.Addresses, Count: sample.Count}, time.Now()
-	hints.addStripes(sample.Stripes)
+	hints.addStripes(sample.Stripes, false)
 	t.topics.Add(topic, hints)
 }
 

@@ -81,7 +81,7 @@ func (c *Client) needsRegion(r *route) bool {
 func (t hintTable) setProven(topic record.TopicID, replicas resolver.ReplicaSample, provenAt time.Time) {
 	hints := t.getHints(topic)
 	hints.proven, hints.provenAt = stripeTable(replicas.Stripes).selectFirst(replicas.Addresses, provenCount), provenAt
-	hints.addStripes(replicas.Stripes)
+	hints.addStripes(replicas.Stripes, true)
 	t.topics.Add(topic, hints)
 }
 

@@ -116,7 +116,9 @@ func (c *Client) fetchBatch(ctx context.Context, topicRoute *route, pin *Pin, ba
 		callCount.Add(1)
 		response, err := call(ctx, server)
 		if errors.Is(err, rpc.ErrUnavailable) {
-			unavailableCount.Add(1)
+			if unavailableCount.Add(1); r.stripeDepth > 0 && slices.Contains(pin.holders, server) {
+				c.hints.removeReplica(pin.Topic, server)
+			}
 		}
 		return response, err
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/node/discovery/resolver"
 )
 
@@ -49,7 +50,8 @@ func (t stripeTable) selectFirst(servers []netip.AddrPort, count int) (selected 
 
 // addStripes takes the stripes of added replicas, which all have one depth, and forgets those of replicas that h no longer lists.
 // It drops the replicas that are only known to serve a wider stripe, because they are about to give up a part of it.
-func (h *topicHints) addStripes(added stripeTable) {
+// Unless isProven is set, the known stripes of the retained and the proven replicas prevail, so that one referral cannot misplace them.
+func (h *topicHints) addStripes(added stripeTable, isProven bool) {
 	if len(added) == 0 && len(h.stripes) == 0 {
 		return
 	}
@@ -60,6 +62,11 @@ func (h *topicHints) addStripes(added stripeTable) {
 	stripes := stripeTable{}
 	maps.Copy(stripes, h.stripes)
 	maps.Copy(stripes, added)
+	for _, server := range slices.Concat(h.retained, h.proven) {
+		if known := h.stripes[server]; !isProven && known.Depth >= depth {
+			stripes[server] = known
+		}
+	}
 	isOutdated := func(server netip.AddrPort) bool { return stripes[server].Depth < depth }
 	h.retained, h.proven = slices.DeleteFunc(slices.Clone(h.retained), isOutdated), slices.DeleteFunc(slices.Clone(h.proven), isOutdated)
 	h.stripes = stripeTable{}
@@ -67,6 +74,17 @@ func (h *topicHints) addStripes(added stripeTable) {
 		if stripe := stripes[server].Truncate(depth); stripe.Depth > 0 {
 			h.stripes[server] = stripe
 		}
+	}
+}
+
+// removeReplica forgets server, which has denied records of a version that it claims to hold. It serves another stripe than the hints say, or lies.
+func (t hintTable) removeReplica(topic record.TopicID, server netip.AddrPort) {
+	hints := t.getHints(topic)
+	for _, replicas := range []*[]netip.AddrPort{&hints.retained, &hints.proven, &hints.replicas.Addresses} {
+		*replicas = slices.DeleteFunc(slices.Clone(*replicas), func(replica netip.AddrPort) bool { return replica == server })
+	}
+	if len(hints.replicas.Addresses) > 0 { // A count requires an address.
+		t.topics.Add(topic, hints)
 	}
 }
 

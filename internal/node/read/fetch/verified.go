@@ -124,7 +124,7 @@ func endTiersWhen(tiers []request.Tier, isEnded func() bool) []request.Tier {
 func (t hintTable) retainReplica(r *route, server netip.AddrPort) {
 	if hints := t.getHints(r.topic); r.isSplit && r.stripe.Depth == r.stripeDepth && !slices.Contains(hints.listReplicas(), server) {
 		hints.retained = append([]netip.AddrPort{server}, hints.stripes.selectFirst(hints.retained, maxRetainedCount-1)...)
-		hints.addStripes(stripeTable{server: r.stripe})
+		hints.addStripes(stripeTable{server: r.stripe}, true)
 		t.topics.Add(r.topic, hints)
 	}
 }

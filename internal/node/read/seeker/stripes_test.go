@@ -3,6 +3,7 @@ package seeker_test
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"example.com/cohortnet/internal/node/read/seeker"
 	"example.com/cohortnet/internal/protocol/sampling"
 	"example.com/cohortnet/internal/testing/netem"
+	"example.com/cohortnet/internal/testing/testnet/linknet"
 	"example.com/cohortnet/internal/testing/testnet/readnet"
 )
 
@@ -138,6 +140,63 @@ func TestWithholdingStripeChangesNoSample(t *testing.T) {
 				t.Errorf("counts=%+v, expected the sample of the seed, with one stripe from the members", counts)
 			}
 			time.Sleep(5 * time.Second)
+		}
+	})
+}
+
+// The members delay the deltas of one stripe by more than a round, so its replicas lack the version that the others offer.
+func TestSeekerPinsAVersionThatALaggingStripeHolds(t *testing.T) {
+	runOnNetwork(t, newStripedOptions(2), func(t *testing.T, network *readnet.Network) {
+		var sweptCount atomic.Int32
+		network.Intercept(func(peerIndex int, request, response []byte) []byte {
+			if delta, err := rpc.FetchShardDelta.DecodeRequest(request); err == nil && epoch.GetShardStripe(delta.Shard.Prefix, 2).Index == 1 {
+				time.Sleep(1600 * time.Millisecond)
+			} else if rpc.FetchRanks.Matches(request) && peerIndex < readnet.MemberCount {
+				sweptCount.Add(1)
+			}
+			return response
+		})
+		client := network.NewSeeker()
+		for round := range 12 {
+			for index := range 20 {
+				network.Register(round*20%stripedProviderCount+index, 5*time.Minute, readnet.NewContent(index))
+			}
+			requireSample(t, client, network.Topic, seeker.SampleOptions{Count: 50}, 50)
+			time.Sleep(700 * time.Millisecond)
+		}
+		if sweptCount.Load() > 0 {
+			t.Errorf("sweptCount=%d, expected 0", sweptCount.Load())
+		}
+	})
+}
+
+// Each referral moves every replica to the next stripe.
+func TestReferralsCannotMisplaceKnownReplicas(t *testing.T) {
+	runOnNetwork(t, newStripedOptions(2), func(t *testing.T, network *readnet.Network) {
+		client := network.NewSeeker()
+		for range 3 {
+			requireSample(t, client, network.Topic, seeker.SampleOptions{Count: 50}, 50)
+			time.Sleep(3 * time.Second)
+		}
+		var misplaced epoch.AddressList
+		for index := range stripedReplicaCount {
+			misplaced = append(misplaced, linknet.GetAddress(readnet.MemberCount+(index+1)%stripedReplicaCount))
+		}
+		var failureCount atomic.Int32
+		network.Intercept(func(peerIndex int, request, response []byte) []byte {
+			if pinned, err := rpc.Pin.DecodeResponse(response); rpc.Pin.Matches(request) && err == nil {
+				pinned.Referrals.Replicas = misplaced
+				return rpc.Pin.EncodeResponse(pinned)
+			} else if rpc.FetchRanks.Matches(request) && (peerIndex < readnet.MemberCount || response[0] != 0) {
+				failureCount.Add(1)
+			}
+			return response
+		})
+		for range 3 {
+			requireSample(t, client, network.Topic, seeker.SampleOptions{Count: 50}, 50)
+		}
+		if failureCount.Load() > 0 {
+			t.Errorf("failureCount=%d, expected 0", failureCount.Load())
 		}
 	})
 }

@@ -16,8 +16,9 @@ var (
 	comparedProviderCount = flag.Int("compare.providers", 0, "the population with which TestCompareStripes runs")
 	comparedShardDepth    = flag.Int("compare.depth", 3, "its topic has 4^compare.depth shards")
 	comparedStripeDepth   = flag.Int("compare.stripes", 2, "its topic has 2^compare.stripes stripes")
-	comparedListLength    = flag.Int("compare.hosts", 16, "its candidates per region, of which half are base replicas")
-	comparedRegionCount   = flag.Int("compare.overloaded", 1, "its number of overloaded regions")
+	comparedListLength    = flag.Int("compare.hosts", 24, "its candidates per region, of which half are base replicas")
+	comparedRegionCount   = flag.Int("compare.regions", 2, "its number of regions")
+	comparesOverload      = flag.Bool("compare.overload", true, "overload its first region, and then all")
 )
 
 func measureHeap() int {
@@ -34,7 +35,11 @@ func TestCompareStripes(t *testing.T) {
 	if providerCount == 0 {
 		t.Skip("needs -compare.providers")
 	}
-	regionCount := len(links.RoundTrips)
+	regionCount := *comparedRegionCount
+	links.RoundTrips = links.RoundTrips[:regionCount]
+	for region := range regionCount {
+		links.RoundTrips[region] = links.RoundTrips[region][:regionCount]
+	}
 	options := readnet.Options{
 		ProviderCount: providerCount, Depth: *comparedShardDepth, StripeDepth: uint8(*comparedStripeDepth), CohortCount: 16, CohortSize: 10,
 		PoolSize: regionCount * *comparedListLength, CertificationDelay: 2 * time.Second, Links: links,
@@ -44,7 +49,7 @@ func TestCompareStripes(t *testing.T) {
 		defer close(isStopped)
 		go func() {
 			for second := 0; ; second++ {
-				registerRange(network, second*(providerCount/renewalInterval), providerCount/renewalInterval, providerCount, 10*time.Minute)
+				registerRange(network, second*(providerCount/renewalInterval), providerCount/renewalInterval, providerCount, 5*time.Minute)
 				select {
 				case <-isStopped:
 					return
@@ -60,28 +65,26 @@ func TestCompareStripes(t *testing.T) {
 		time.Sleep(25 * time.Second)
 		t.Logf("heapLength=%d MB with %d replicas", measureHeap()>>20, network.CountReadyReplicas())
 
+		network.RunWorkload(readnet.Workload{SeekerCount: 200, LookupsPerSecond: repeatRate(80, 6)})
+		if !*comparesOverload {
+			return
+		}
 		clients := make([][]readnet.LinkedSeeker, regionCount)
 		capacity := lookupsPerReplica * *comparedListLength
 		for region := range clients {
-			for index := range 4 * capacity {
-				if region < *comparedRegionCount || index < capacity/4 {
-					clients[region] = append(clients[region], network.NewLinkedSeeker(region, links.DrawAccessLink(index)))
-				}
+			for index := range 2 * capacity {
+				clients[region] = append(clients[region], network.NewLinkedSeeker(region, links.DrawAccessLink(index)))
 			}
 		}
 		turns := make([]int, regionCount)
-		// Each element is the load of the overloaded regions in eighths of their capacity. The others stay at half an eighth.
-		for window, eighths := range []int{1, 2, 2, 2, 2, 2, 4, 4, 8, 8, 16, 16, 16, 16, 2, 2, 2} {
+		// Each element holds the load of the first region and of each other one, in quarters of its capacity.
+		for window, load := range [][2]int{{1, 1}, {2, 2}, {2, 2}, {2, 2}, {4, 4}, {8, 1}, {8, 1}, {8, 1}, {1, 1}, {1, 1}, {8, 8}, {8, 8}, {8, 8}, {1, 1}, {1, 1}} {
 			var outcomes readnet.Outcomes
 			var regions []int
 			for region := range clients {
-				if region < *comparedRegionCount {
-					regions = append(regions, slices.Repeat([]int{region}, 2*eighths)...)
-				} else {
-					regions = append(regions, region)
-				}
+				regions = append(regions, slices.Repeat([]int{region}, load[min(region, 1)])...)
 			}
-			lookupCount, usage, windowStart := len(regions)*capacity/16*int(windowDuration.Seconds()), network.MeasureUsage(), time.Now()
+			lookupCount, usage, windowStart := len(regions)*capacity/4*int(windowDuration.Seconds()), network.MeasureUsage(), time.Now()
 			initialBytes := readnet.CountBytes(slices.Concat(clients...)...)
 			for index := range lookupCount {
 				region := regions[index%len(regions)]
@@ -99,7 +102,7 @@ func TestCompareStripes(t *testing.T) {
 			byteCount, cost := readnet.CountBytes(slices.Concat(clients...)...)-initialBytes, network.MeasureUsage().FormatSince(usage, lookupCount)
 			time.AfterFunc(windowDuration, func() {
 				completeCount, _ := outcomes.CountComplete()
-				t.Logf("window=%d offered=%d/s complete=%d/s p50=%s p99=%s replicas=%d age50=%s age90=%s seekerBytes=%d; %s", window, lookupCount/5, completeCount/5,
+				t.Logf("window=%d load=%v offered=%d/s complete=%d/s p50=%s p99=%s replicas=%d age50=%s age90=%s seekerBytes=%d; %s", window, load, lookupCount/5, completeCount/5,
 					min(outcomes.ComputeQuantile(0.5), time.Minute).Round(time.Millisecond), min(outcomes.ComputeQuantile(0.99), time.Minute).Round(time.Millisecond),
 					len(ages), ages[len(ages)/2], ages[len(ages)*9/10], byteCount/lookupCount, cost)
 			})
