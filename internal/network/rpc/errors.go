@@ -33,6 +33,9 @@ var statusErrors = [...]error{ErrRejected, codec.ErrMalformed, ErrUnavailable, E
 // EncodeError returns the response frame for err.
 func EncodeError(err error) []byte {
 	index := slices.IndexFunc(statusErrors[:], func(sentinel error) bool { return errors.Is(err, sentinel) })
+	if IsOverload(err) { // transport.LowerClass fails with the transport's own error.
+		index = slices.Index(statusErrors[:], ErrOverloaded)
+	}
 	text := err.Error()
 	return append([]byte{byte(max(index, 0) + 1)}, text[:min(len(text), maxErrorTextLength)]...)
 }
