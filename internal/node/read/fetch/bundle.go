@@ -64,11 +64,19 @@ func (c *Client) FetchBundle(ctx context.Context, parents []netip.AddrPort, topi
 
 // QueryParents sends query to parents, in their order, until verify accepts a response. Each holds it until its next round.
 func QueryParents[Request, Response any](ctx context.Context, c *Client, method rpc.Method[Request, Response], parents []netip.AddrPort, query *Request, verify request.Verify[*Response]) error {
-	hedgeDelay := c.getRoundInterval() + maxParentDelay
+	hedgeDelay, retriesUntil := c.getRoundInterval()+maxParentDelay, time.Now().Add(c.getRoundInterval()/2)
 	call := func(ctx context.Context, parent netip.AddrPort) (*Response, error) {
-		return callServer(transport.WithCallOptions(ctx, transport.CallOptions{MinTimeout: hedgeDelay}), c, method, parent, query)
+		for {
+			response, err := callServer(transport.WithCallOptions(ctx, transport.CallOptions{MinTimeout: hedgeDelay}), c, method, parent, query)
+			// The request follows the previous bundle, so it arrives while the parents send that to their other children.
+			delay := transport.GetRetryAfter(err)
+			if delay < minAttemptInterval || time.Now().Add(delay).After(retriesUntil) || request.Sleep(ctx, delay) != nil {
+				return response, err
+			}
+		}
 	}
-	policy := request.Policy{MaxCallCount: maxParentCallCount, HedgeDelay: hedgeDelay}
+	// The deltas of the previous round may have used up the retry budget.
+	policy := request.Policy{MaxCallCount: maxParentCallCount, HedgeDelay: hedgeDelay, IsFree: true}
 	if rand.N(raceInterval) == 0 {
 		policy.InitialCount = 2
 	}

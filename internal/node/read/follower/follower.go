@@ -160,15 +160,18 @@ func (f *Follower) GetState() State {
 	return state
 }
 
-// GetSettledVersion returns the best version that was loaded at least minAge ago and stays complete
-// for MinOfferLifetime, or else the best version. The result is nil before the first version.
-func (f *Follower) GetSettledVersion(minAge time.Duration) *Version {
+// GetSettledVersion returns the best version that was loaded at least minAge ago. It ends its search at a version that does not stay
+// complete for MinOfferLifetime, and returns the one before it, or else the best version. The result is nil before the first version.
+func (f *Follower) GetSettledVersion(minAge time.Duration) (settled *Version) {
 	horizon := f.config.Client.Now() + MinOfferLifetime.Milliseconds()
-	propagated := f.findVersion(func(v *Version) bool { return time.Since(v.loadedAt) >= minAge })
-	if propagated != nil && propagated.Pin.IsComplete(horizon) {
-		return propagated
-	}
-	return f.GetState().Latest
+	f.findVersion(func(v *Version) bool {
+		isLasting := v.Pin.IsComplete(horizon)
+		if isLasting || settled == nil {
+			settled = v
+		}
+		return !isLasting || time.Since(v.loadedAt) >= minAge
+	})
+	return settled
 }
 
 // GetShard returns the retained shard that has root.

@@ -138,6 +138,9 @@ func (f *Follower) selectDeltaParents(bundle fetch.Bundle, minChangeCount int) [
 	if !bundle.Parent.IsValid() || bundle.IsTruncated && placement.sharesMembers(bundle.Pin, minChangeCount) {
 		return nil
 	}
+	if bundle.IsParentFull && len(bundle.Pages) == 0 {
+		return slices.DeleteFunc(placement.ListParents(netip.AddrPort{}), func(parent netip.AddrPort) bool { return parent == bundle.Parent })
+	}
 	return placement.ListParents(bundle.Parent)
 }
 

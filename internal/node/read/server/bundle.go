@@ -22,6 +22,13 @@ import (
 const (
 	childShare       = 0.5
 	childBurstLength = 1 << 20
+	// With the default budget, the transport admits minLargeBurstLength bytes of updates at once while lookups saturate it.
+	minLargeBurstLength = 64 << 10
+	// A parent that sends larger ones keeps parentRecordShare of its bandwidth for records, and recordBurstLength bytes at once.
+	parentRecordShare = 0.3
+	recordBurstLength = 128 << 10
+	// typicalRankLength is that of a record with its proof, in bytes.
+	typicalRankLength = 450
 )
 
 func (s *Service) handleFetchBundle(ctx context.Context, client netip.AddrPort, request *message.BundleRequest) (*message.BundleResponse, error) {
@@ -39,6 +46,9 @@ func (s *Service) handleFetchBundle(ctx context.Context, client netip.AddrPort, 
 	response, length, isFirst := replica.BuildBundle(holdCtx, client, request)
 	if response.Poll.Proof == nil && errors.Is(holdCtx.Err(), context.Canceled) {
 		return nil, errDisplaced
+	}
+	if len(response.Pages) > 1 && length > 0 && !s.hasRoomInSlot(length) {
+		response.Pages, response.Poll.IsOverloaded, response.Poll.ServesRecords, length = nil, true, false, 0
 	}
 	if isFirst {
 		s.chargeChildQuota(ctx, length)
@@ -75,9 +85,43 @@ func (s *Service) chargeChildQuota(ctx context.Context, length int) {
 	if s.childQuota.AllowN(time.Now(), length) {
 		transport.ExemptFromHostShare(ctx)
 	}
+	if childBurstLength-s.childQuota.Tokens() > minLargeBurstLength {
+		s.largeBurstAt.Store(s.fetcher.Now())
+	}
+}
+
+// hasRoomInSlot reports whether the children's updates stay within their share of one slot with length more bytes, or are the
+// first ones. On a slow uplink, further ones would wait for seconds, and so would the peer's own requests behind them.
+func (s *Service) hasRoomInSlot(length int) bool {
+	if !s.fetcher.Config().Client.GetEgress().IsLinkLimited {
+		return true
+	}
+	usedLength := childBurstLength - s.childQuota.Tokens()
+	slotLength := float64(s.childQuota.Limit()) * float64(s.fetcher.Config().Genesis.Parameters.RoundInterval) / 1000
+	return usedLength < minLargeBurstLength || usedLength+float64(length) <= slotLength
+}
+
+// sendsLargeUpdates reports whether the updates of the peer's children have recently taken much of its budget at once.
+func (s *Service) sendsLargeUpdates() bool {
+	return s.fetcher.Now()-s.largeBurstAt.Load() < 2*s.fetcher.Config().Genesis.Parameters.RoundInterval
+}
+
+// reserveBurstForChildren leaves the requests for rankCount records beyond parentRecordShare only the bandwidth that a saturated parent's children
+// do not need. Lookups would otherwise keep its budget so low that the transport refuses most of the next slot's updates.
+func (s *Service) reserveBurstForChildren(ctx context.Context, rankCount int) error {
+	if !s.sendsLargeUpdates() {
+		return nil
+	}
+	egress := s.fetcher.Config().Client.GetEgress()
+	s.recordQuota.SetLimit(rate.Limit(parentRecordShare * float64(egress.BitsPerSecond) / 8))
+	if s.recordQuota.AllowN(time.Now(), rankCount*typicalRankLength) || egress.Utilization < fullUtilization {
+		return nil
+	}
+	return transport.LowerClass(ctx, transport.ClassBackground)
 }
 
 var (
 	errNotFollowed = fmt.Errorf("%w: the topic is not followed", rpc.ErrUnavailable)
+	errSlotUsed = fmt.Errorf("%w: the children's share of this slot is in use", rpc.ErrOverloaded)
 	errDisplaced   = fmt.Errorf("%w: a later request of the same host waits for the bundle", rpc.ErrOverloaded)
 )

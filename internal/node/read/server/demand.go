@@ -68,6 +68,8 @@ type demand struct {
 	waitingSince, activatedAt time.Time
 	// offers holds the snapshots that the peer's own seat has recently had, oldest first.
 	offers []timedProof
+	// offeredAt is when a request last inspected them.
+	offeredAt time.Time
 }
 
 // growthStep names the candidates to activate: those from runningCount up to targetCount. The zero value names none.
@@ -216,8 +218,8 @@ func (t *demandTable) recordRequest(topic record.TopicID, observed observation, 
 }
 
 // selectSettledProof remembers latest, the best snapshot of the peer's own seat. It returns the newest
-// one that replicas have had time to load and that will stay complete, or else latest.
-func (t *demandTable) selectSettledProof(topic record.TopicID, latest *snapshot.IndexProof, now time.Time, networkTime int64) *snapshot.IndexProof {
+// one that the seat has had for minAge and that will stay complete, or else latest.
+func (t *demandTable) selectSettledProof(topic record.TopicID, latest *snapshot.IndexProof, minAge time.Duration, now time.Time, networkTime int64) *snapshot.IndexProof {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	d := t.getDemand(topic, now)
@@ -226,10 +228,11 @@ func (t *demandTable) selectSettledProof(topic record.TopicID, latest *snapshot.
 	if len(d.offers) == 0 || d.offers[len(d.offers)-1].proof.Certificate.Checkpoint.Timestamp != latest.Certificate.Checkpoint.Timestamp {
 		// Without requests, the seat may have had it for a while.
 		heldFor := max(time.Duration(networkTime-latest.Certificate.Checkpoint.Timestamp)*time.Millisecond-settlingDelay, 0)
-		d.offers = append(d.offers, timedProof{latest, now.Add(-heldFor)})
+		d.offers = append(d.offers, timedProof{latest, now.Add(-min(heldFor, now.Sub(d.offeredAt)))})
 	}
+	d.offeredAt = now
 	horizon := networkTime + epoch.ClockAllowance + settlingDelay.Milliseconds()
-	for len(d.offers) > 1 && (now.Sub(d.offers[1].seenAt) >= propagationDelay || !d.offers[0].proof.IsComplete(horizon)) {
+	for len(d.offers) > 1 && (now.Sub(d.offers[1].seenAt) >= minAge || !d.offers[0].proof.IsComplete(horizon)) {
 		d.offers = slices.Delete(d.offers, 0, 1)
 	}
 	if len(d.offers) == 1 {

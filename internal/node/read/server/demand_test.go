@@ -40,7 +40,7 @@ func TestMemberOffersSnapshotThatReplicasHaveLoaded(t *testing.T) {
 	} {
 		latest := &snapshot.IndexProof{Summary: snapshot.Summary{Shard: epoch.GetRootShard(record.TopicID{})}}
 		latest.Certificate.Checkpoint.Timestamp = step.latest
-		if actual := table.selectSettledProof(record.TopicID{}, latest, time.UnixMilli(step.now), step.now); actual.Certificate.Checkpoint.Timestamp != step.expected {
+		if actual := table.selectSettledProof(record.TopicID{}, latest, propagationDelay, time.UnixMilli(step.now), step.now); actual.Certificate.Checkpoint.Timestamp != step.expected {
 			t.Errorf("step=%+v: timestamp=%d", step, actual.Certificate.Checkpoint.Timestamp)
 		}
 	}
@@ -52,7 +52,7 @@ func TestMemberOffersNoSnapshotFromBeforeItsClockWasSetBack(t *testing.T) {
 	for elapsed, timestamp := time.Duration(0), int64(100_000); elapsed <= 30*time.Second; elapsed, timestamp = elapsed+30*time.Second, timestamp+1500 {
 		latest := &snapshot.IndexProof{Summary: snapshot.Summary{Shard: epoch.GetRootShard(record.TopicID{})}}
 		latest.Certificate.Checkpoint.Timestamp = timestamp
-		if actual := table.selectSettledProof(record.TopicID{}, latest, startedAt.Add(elapsed), timestamp); actual != latest {
+		if actual := table.selectSettledProof(record.TopicID{}, latest, propagationDelay, startedAt.Add(elapsed), timestamp); actual != latest {
 			t.Errorf("elapsed=%v: timestamp=%d, expected %d", elapsed, actual.Certificate.Checkpoint.Timestamp, timestamp)
 		}
 	}

@@ -23,6 +23,9 @@ const (
 	settlingDelay = 600 * time.Millisecond
 	// propagationDelay is the same for a member of a topic with replicas, which first have to poll.
 	propagationDelay = 1200 * time.Millisecond
+	// loadedTreeDelay is added to both in a tree that is deep or carries large updates. A seeker that pins a version
+	// which the last replicas lack has to sweep the members of all shards.
+	loadedTreeDelay = 1200 * time.Millisecond
 )
 
 var errNoHeader = fmt.Errorf("%w: no header", rpc.ErrUnavailable)
@@ -49,7 +52,11 @@ func (s *Service) handlePin(ctx context.Context, client netip.AddrPort, request 
 		s.overloadCount.Add(1)
 		response.Proof, response.IsOverloaded = nil, true
 	case view.isFromSeat && len(view.replicas) > 0:
-		response.Proof = s.demand.selectSettledProof(request.Topic, view.proof, time.Now(), s.fetcher.Now())
+		minAge := propagationDelay
+		if !view.holdsRecords() && view.claimedCount > view.list.reserveCount {
+			minAge += loadedTreeDelay
+		}
+		response.Proof = s.demand.selectSettledProof(request.Topic, view.proof, minAge, time.Now(), s.fetcher.Now())
 	}
 	response.Proof = view.trimProof(response.Proof, s.fetcher.Now())
 	headers := s.attachHeaders(request, response, view.computeSpillProbability() > 0)
@@ -122,7 +129,11 @@ func (s *Service) completePoll(request *message.PinRequest, response *message.Pi
 // findBestProof returns the best snapshot of the peer's replica or seat, or nil.
 func (s *Service) findBestProof(topic record.TopicID, now int64) (proof *snapshot.IndexProof, isFromSeat bool) {
 	if replica := s.getFollower(topic); replica != nil {
-		if version := replica.GetSettledVersion(settlingDelay); version != nil {
+		minAge := settlingDelay
+		if s.sendsLargeUpdates() {
+			minAge += loadedTreeDelay
+		}
+		if version := replica.GetSettledVersion(minAge); version != nil {
 			proof = version.Pin.Proof
 		}
 	}

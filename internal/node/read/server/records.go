@@ -45,6 +45,9 @@ func (s *Service) handleFetchRanks(ctx context.Context, _ netip.AddrPort, reques
 			return nil, err
 		}
 	}
+	if err := s.reserveBurstForChildren(ctx, rankCount); err != nil {
+		return nil, err
+	}
 	response, err := s.proveRanks(request)
 	if replica := s.getFollower(request.Topic); errors.Is(err, rpc.ErrUnavailable) && request.Proof != nil && replica != nil {
 		ctx, cancel := context.WithTimeout(ctx, loadTimeout)
@@ -110,6 +113,9 @@ func (s *Service) handleFetchShardDelta(ctx context.Context, client netip.AddrPo
 	}
 	response := s.computeDelta(ctx, request, shard)
 	if length := response.Page.ComputeLength(); length <= entitledLength {
+		if request.Shard.Prefix != epoch.RootPrefix && !s.hasRoomInSlot(length) { // The few members of an unsplit topic could not replace the parents.
+			return nil, errSlotUsed
+		}
 		s.chargeChildQuota(ctx, length)
 	}
 	return response, nil
