@@ -44,7 +44,11 @@ type devnet struct {
 }
 
 func TestDevnet(t *testing.T) {
-	network := startDevnet(t)
+	flags := smallDevnetFlags
+	if *useFullSize {
+		flags = fullDevnetFlags
+	}
+	network := startDevnet(t, flags)
 	t.Run("samples are valid and fair", network.testFairness)
 	t.Run("writes become visible", network.testWriteVisibility)
 	t.Run("malformed input is rejected", network.testMalformedInput)
@@ -72,13 +76,9 @@ func waitUntil(t *testing.T, timeout time.Duration, description string, conditio
 	t.Logf("%s after %.1f s", description, time.Since(start).Seconds())
 }
 
-func startDevnet(t *testing.T) *devnet {
+func startDevnet(t *testing.T, flags string) *devnet {
 	directory := t.TempDir()
 	network := &devnet{binaryPath: buildBinary(t, "cohortnet")}
-	flags := smallDevnetFlags
-	if *useFullSize {
-		flags = fullDevnetFlags
-	}
 	command := exec.Command(network.binaryPath, append([]string{"devnet", "--dir", directory, "--faulty", "0.2"}, strings.Fields(flags)...)...)
 	command.Stdout, command.Stderr = t.Output(), t.Output()
 	requireNoError(t, command.Start())
