@@ -3,6 +3,7 @@ package seeker_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -91,6 +92,36 @@ func TestWithholdingChangesNoSampleWithOptions(t *testing.T) {
 				t.Errorf("%s: err=%v, expected a valid proof of all members and reserves", name, err)
 			}
 			network.Intercept(nil)
+		}
+	})
+}
+
+// With 64 shards, the ranks of ten tags cost more than the records of a sample, unless few providers match.
+func TestAnyTagReadsTagRanksOnlyForRareMatches(t *testing.T) {
+	runOnNetwork(t, readnet.Options{Depth: 3, OmitsPool: true}, func(t *testing.T, network *readnet.Network) {
+		registerTagged(network, 1_500, 100)
+		client := network.NewSeeker()
+		whole, err := client.Download(t.Context(), network.Topic)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var hasReadTags atomic.Bool
+		network.Intercept(func(_ int, request, response []byte) []byte {
+			if rpc.FetchTag.Matches(request) {
+				hasReadTags.Store(true)
+			}
+			return response
+		})
+		// At most 15 providers are rare, so 100 of them need the tag ranks whatever the keys.
+		for tag, count := range map[string]int{"even": 10, "rare": 100} {
+			hasReadTags.Store(false)
+			query := sampling.Query{Seed: sampling.Seed{1}, Count: count, Filter: sampling.Filter{AnyTags: append(strings.Split("abcdefghi", ""), tag)}}
+			expected := listKeys(whole.Draw(query, time.Now().UnixMilli()))
+			result := requireSample(t, client, network.Topic, seeker.SampleOptions{Count: count, Filter: query.Filter, Seed: &query.Seed, Transcript: true}, len(expected))
+			_, err := proof.Verify(network.Genesis, proof.NewSample(readnet.TopicName, result))
+			if err != nil || !slices.Equal(listKeys(result.Providers), expected) || hasReadTags.Load() != (tag == "rare") {
+				t.Errorf("tag=%s: err=%v, hasReadTags=%t, expected a proof of the draw on all records", tag, err, hasReadTags.Load())
+			}
 		}
 	})
 }
