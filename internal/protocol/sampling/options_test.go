@@ -62,7 +62,8 @@ func requireDistribution[Outcome comparable](t *testing.T, observed, expected ma
 		}
 	}
 	for outcome, probability := range expected {
-		chiSquare += math.Pow(observed[outcome]-trialCount*probability, 2) / (trialCount * probability)
+		deviation := observed[outcome] - trialCount*probability
+		chiSquare += deviation * deviation / (trialCount * probability)
 	}
 	pValue := mathext.GammaIncRegComp(float64(len(expected)-1)/2, chiSquare/2)
 	if t.Logf("outcomeCount=%d, chiSquare=%.1f, pValue=%.3g", len(expected), chiSquare, pValue); pValue < 1e-9 {
