@@ -16,7 +16,11 @@ import (
 	"example.com/cohortnet/internal/node/health"
 )
 
-const cohortProbeInterval = 5 * time.Second
+const (
+	cohortProbeInterval = 5 * time.Second
+	// sweepsPerTimeout is how often the presence table removes absent peers within an absence timeout.
+	sweepsPerTimeout = 8
+)
 
 // Cohort combines the authority's lookups of a cohort with its ledger's view.
 type Cohort struct {
@@ -28,13 +32,16 @@ type Cohort struct {
 	SpareVoteCount int `json:"spare_votes"`
 }
 
-// MonitorCohorts probes the active cohorts every cohortProbeInterval, until ctx ends. Status then reports stalls.
-// It uses a seeker with its own socket, which gets the same answers as any user.
-func (a *Authority) MonitorCohorts(ctx context.Context) error {
+// MonitorCohorts probes the active cohorts every cohortProbeInterval, until ctx ends. Status then reports stalls, and the authority votes on them.
+// It uses a seeker with its own socket, which gets the same answers as any user. If configure is not nil, it adjusts that seeker.
+func (a *Authority) MonitorCohorts(ctx context.Context, configure func(*node.Config)) error {
 	config := node.Config{Genesis: a.config.Genesis, Mode: node.ModeSeek}
 	config.BootstrapAddresses = append([]netip.AddrPort{a.description.Address}, a.config.BootstrapAddresses...)
 	if a.config.ListenHost.IsValid() {
 		config.ListenAddress = netip.AddrPortFrom(a.config.ListenHost, 0).String()
+	}
+	if configure != nil {
+		configure(&config)
 	}
 	peer, err := node.New(config)
 	if err != nil {
@@ -54,6 +61,28 @@ func (a *Authority) MonitorCohorts(ctx context.Context) error {
 		}
 	}
 	return peer.Close()
+}
+
+// listStalledCohorts returns the cohorts of the latest header that the authority votes to redraw.
+func (a *Authority) listStalledCohorts(l *ledger.Ledger, now time.Time) []epoch.CohortID {
+	latest := l.GetLatestHeader()
+	if latest == nil {
+		return nil
+	}
+	return selectStalledCohorts(latest, a.publisher.cohorts.ListCohorts(), a.config.Genesis.Parameters.GetAbsenceTimeout(), now)
+}
+
+// selectStalledCohorts returns the cohorts of header whose index has had no certificate for as long as the presence table needs to
+// drop a lost member. A successor that was drawn in its turn meanwhile has lost members too, so it waits only for its own stall.
+func selectStalledCohorts(header *epoch.Header, states []health.CohortState, absenceTimeout time.Duration, now time.Time) (stalled []epoch.CohortID) {
+	for index, state := range states[:min(len(states), len(header.Cohorts))] {
+		info := &header.Cohorts[index]
+		hasStalled := now.Sub(time.UnixMilli(info.ActivatesAt)) >= health.StallTimeout+cohortProbeInterval
+		if hasStalled && state.IsStalled && state.AgeMilliseconds >= (absenceTimeout+absenceTimeout/sweepsPerTimeout).Milliseconds() {
+			stalled = append(stalled, epoch.CohortID{Generation: info.Generation, Index: index})
+		}
+	}
+	return stalled
 }
 
 func (a *Authority) listCohorts(l *ledger.Ledger) (cohorts []Cohort) {

@@ -73,6 +73,7 @@ func (s *submitter) buildBatch(l *ledger.Ledger, index int, now time.Time) *ledg
 		Claims:   s.claims.takeClaims(l),
 		Presence: s.presence.takeVotes(l, index, now),
 		Activity: s.activity.takeVotes(l, index, now),
+		Stalls:   l.BuildStallVote(index, s.listStalledCohorts(l, now)),
 	}
 	s.addBallot(l, batch)
 	if err := s.signer.AddContributions(l, batch); err != nil {

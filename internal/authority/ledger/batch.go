@@ -28,12 +28,13 @@ type Batch struct {
 	SeedShares      []*beacon.SignatureShare
 	HeaderSignature *[ed25519.SignatureSize]byte
 	Ballot          *Ballot
+	Stalls          *StallVote `cbor:"-"`
 }
 
 // IsEmpty reports whether b has no effect.
 func (b *Batch) IsEmpty() bool {
 	return len(b.Claims)+len(b.Presence)+len(b.Activity)+len(b.SeedShares) == 0 &&
-		b.Deal == nil && b.AcknowledgedDeals == 0 && b.HeaderSignature == nil && b.Ballot == nil && b.Import == nil
+		b.Deal == nil && b.AcknowledgedDeals == 0 && b.HeaderSignature == nil && b.Ballot == nil && b.Import == nil && b.Stalls == nil
 }
 
 // GetSequence returns the number of batches that the authority at index has had applied.
@@ -77,4 +78,5 @@ func (l *Ledger) applyTransaction(t *rules.Transaction) {
 	}
 	rules.AddHeaderSignature(s.Authorities, s.Draft, sender, batch.HeaderSignature)
 	l.applyBallot(sender, batch.Ballot)
+	l.applyStallVote(sender, batch.Stalls)
 }

@@ -20,10 +20,11 @@ type datedBatch[Undated any] struct {
 // extendedBatch is the encoding of every batch from epoch.Version4 on. Its lists hold the fields
 // that Batch does not encode. Each is empty, or has one element per claim or vote.
 type extendedBatch struct {
-	Batch           Batch   `cbor:"1,keyasint"`
-	WithdrawalTimes []int64 `cbor:"2,keyasint,omitempty"`
-	RoundTrips      []uint8 `cbor:"3,keyasint,omitempty"`
-	LongLeases      []bool  `cbor:"4,keyasint,omitempty"`
+	Batch           Batch      `cbor:"1,keyasint"`
+	WithdrawalTimes []int64    `cbor:"2,keyasint,omitempty"`
+	RoundTrips      []uint8    `cbor:"3,keyasint,omitempty"`
+	LongLeases      []bool     `cbor:"4,keyasint,omitempty"`
+	Stalls          *StallVote `cbor:"5,keyasint,omitempty"`
 }
 
 // datedBatchHead starts a CBOR array of two elements.
@@ -63,6 +64,7 @@ func (l *Ledger) encodeBatch(batch *Batch) []byte {
 	case l.Policy().HasVersion4():
 		return codec.Encode(extendedBatch{
 			Batch: *batch, WithdrawalTimes: withdrawalTimes, RoundTrips: collectField(batch.Presence, getRoundTrip), LongLeases: collectField(batch.Claims, getHasLongLease),
+			Stalls: batch.Stalls,
 		})
 	case l.Policy().HasVersion3() && withdrawalTimes != nil:
 		return codec.Encode(datedBatch[Batch]{Batch: *batch, WithdrawalTimes: withdrawalTimes})
@@ -81,6 +83,7 @@ func (l *Ledger) decodeBatch(encoded []byte, batch *Batch) error {
 		return err
 	}
 	*batch = extended.Batch
+	batch.Stalls = extended.Stalls
 	return errors.Join(
 		restoreField(batch.Claims, extended.WithdrawalTimes, getWithdrawnAt),
 		restoreField(batch.Claims, extended.LongLeases, getHasLongLease),

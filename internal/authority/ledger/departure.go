@@ -77,13 +77,20 @@ func (l *Ledger) listDepletedCohorts() (depleted []*epoch.Cohort) {
 
 // replaceDepletedCohorts requests an early epoch if latest lists a depleted cohort and the rate limit allows one.
 func (l *Ledger) replaceDepletedCohorts(latest *epoch.Header) {
-	s := &l.state
 	isListed := func(cohort *epoch.Cohort) bool { return latest.FindDescriptor(cohort.Digest) >= 0 }
-	isAllowed := s.EarlyEpochsPaidAt <= s.Time+(earlyEpochBurst-1)*earlyEpochInterval
-	if isAllowed && !s.IsEpochRequested && slices.ContainsFunc(l.depletedCohorts, isListed) {
-		s.EarlyEpochsPaidAt = max(s.EarlyEpochsPaidAt, s.Time) + earlyEpochInterval
+	if !l.state.IsEpochRequested && slices.ContainsFunc(l.depletedCohorts, isListed) && l.allowEarlyDraw() {
 		l.startEpochEarly()
 	}
+}
+
+// allowEarlyDraw reports whether the rate limit allows a draw that is not on the timetable, and then counts it.
+func (l *Ledger) allowEarlyDraw() bool {
+	s := &l.state
+	if s.EarlyEpochsPaidAt > s.Time+(earlyEpochBurst-1)*earlyEpochInterval {
+		return false
+	}
+	s.EarlyEpochsPaidAt = max(s.EarlyEpochsPaidAt, s.Time) + earlyEpochInterval
+	return true
 }
 
 // IsSeatNeeded reports whether key sits in a depleted cohort that the directory can replace. The

@@ -72,6 +72,8 @@ type state struct {
 	EarlyEpochsPaidAt int64
 	// PlannedAt is the time at which a layout was last planned between rotations.
 	PlannedAt int64
+	// Return is nil unless stalled cohorts were redrawn from a shrunken roster.
+	Return *pendingReturn `cbor:",omitempty"`
 }
 
 // voter is what the ledger records of one authority.
@@ -80,6 +82,8 @@ type voter struct {
 	Sequence uint64
 	Claims   rules.OpenVotes
 	Ballot   Ballot
+	// StalledCohorts is that of the latest StallVote.
+	StalledCohorts []epoch.CohortID `cbor:",omitempty"`
 }
 
 func newVoter() voter { return voter{Claims: make(rules.OpenVotes)} }

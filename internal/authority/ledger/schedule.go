@@ -75,11 +75,14 @@ func (l *Ledger) startGeneration() {
 		}
 	case l.canDrawSeats():
 		l.replaceDepletedCohorts(latest)
-		if l.state.IsEpochRequested {
+		l.redrawAfterReturn()
+		switch dueIndexes := l.getRotation(latest).listDueCohorts(latest, l.state.Time); {
+		case l.state.IsEpochRequested:
 			l.startEpoch(latest.Layout)
-		} else if dueIndexes := l.getRotation(latest).listDueCohorts(latest, l.state.Time); len(dueIndexes) > 0 {
+		case l.startRedraw(latest):
+		case len(dueIndexes) > 0:
 			l.startRotation(latest, dueIndexes)
-		} else {
+		default:
 			l.amendHeader(latest, l.getMaxCohortCount())
 		}
 	case !latest.IsVersion1():

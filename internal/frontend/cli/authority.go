@@ -83,14 +83,14 @@ func (f *authorityRunFlags) run(command *cobra.Command) (err error) {
 	defer func() { err = errors.Join(err, authority.Close()) }()
 	go process.TuneAuthorityRuntime(command.Context())
 	if f.metricsAddress == "" {
-		return authority.MonitorCohorts(command.Context())
+		return authority.MonitorCohorts(command.Context(), nil)
 	}
 	listener, err := net.Listen("tcp", f.metricsAddress)
 	if err != nil {
 		return classifySettingError(fmt.Errorf("metrics-listen=%q: %w", f.metricsAddress, err))
 	}
 	services, ctx := errgroup.WithContext(command.Context())
-	services.Go(func() error { return authority.MonitorCohorts(ctx) })
+	services.Go(func() error { return authority.MonitorCohorts(ctx, nil) })
 	services.Go(func() error { return authority.ServeMetrics(ctx, listener) })
 	return services.Wait()
 }

@@ -10,6 +10,7 @@ import (
 
 	"example.com/cohortnet/internal/authority"
 	"example.com/cohortnet/internal/network/transport"
+	"example.com/cohortnet/internal/node"
 	"example.com/cohortnet/internal/testing/process"
 )
 
@@ -29,10 +30,10 @@ func (t *Testbed) generateGenesis(authorityAddresses []netip.AddrPort, createdAt
 }
 
 // RunAuthority runs the authority with the given index, alone in its process, until ctx ends. It binds
-// its sockets to listenHost, and passes its UDP socket and probeConn, which may be nil, through wrapConn. The process must exit when it
+// its sockets to listenHost, and passes its UDP socket, probeConn and monitorConn, which may be nil, through wrapConn. The process must exit when it
 // returns: it omits the clean shutdown, which waits for the disk.
 func (t *Testbed) RunAuthority(ctx context.Context, index int, dataDirectory string, listenHost netip.Addr,
-	probeConn net.PacketConn, wrapConn func(net.PacketConn) net.PacketConn,
+	probeConn, monitorConn net.PacketConn, wrapConn func(net.PacketConn) net.PacketConn,
 ) error {
 	conn, err := transport.ListenUDP(netip.AddrPortFrom(listenHost, t.Genesis.Authorities[index].Address.Port()))
 	if err != nil {
@@ -53,10 +54,10 @@ func (t *Testbed) RunAuthority(ctx context.Context, index int, dataDirectory str
 	if err != nil {
 		return err
 	}
-	if t.MonitorsCohorts {
-		go process.TuneAuthorityRuntime(ctx)
-		return running.MonitorCohorts(ctx)
-	}
-	process.TuneAuthorityRuntime(ctx)
-	return nil
+	go process.TuneAuthorityRuntime(ctx)
+	return running.MonitorCohorts(ctx, func(monitor *node.Config) {
+		if monitorConn != nil {
+			monitor.Conn = wrapConn(monitorConn)
+		}
+	})
 }

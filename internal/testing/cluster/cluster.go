@@ -30,9 +30,7 @@ const loopbackAddress = "127.0.0.1:0"
 
 // Testbed is one process's view of a test network.
 type Testbed struct {
-	// MonitorsCohorts makes the authorities' status report stalled cohorts. Scenarios leave it off, because they count every lookup's cost.
-	MonitorsCohorts bool
-	Genesis         *epoch.Genesis
+	Genesis *epoch.Genesis
 	// Peers is the result of the scenario's PlanPeers.
 	Peers []scenario.Peer
 	// Coalition controls the liars that this process starts.

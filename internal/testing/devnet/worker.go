@@ -67,8 +67,7 @@ func (w *worker) reportEvent(line string) { _, _ = fmt.Fprintln(w.events, line) 
 
 func (w *worker) runAuthority(ctx context.Context, index int) error {
 	keepConn := func(conn net.PacketConn) net.PacketConn { return conn }
-	w.testbed.MonitorsCohorts = true
-	return w.testbed.RunAuthority(ctx, index, w.getDataDirectory(RoleAuthority, index), w.AuthorityAddresses[index].Addr(), nil, keepConn)
+	return w.testbed.RunAuthority(ctx, index, w.getDataDirectory(RoleAuthority, index), w.AuthorityAddresses[index].Addr(), nil, nil, keepConn)
 }
 
 func (w *worker) runAPINode(ctx context.Context, index int) (err error) {

@@ -49,11 +49,13 @@ func RunWorker(ctx context.Context, encodedArgument string, logOutput io.Writer)
 func runAuthority(ctx context.Context, e *environment, worker WorkerID) error {
 	directory := filepath.Join(e.DataDirectory, worker.String())
 	defer e.startSampling(ctx, directory, nil)()
-	probeConn, err := e.network.openProbeSocket(e.testbed.Genesis.Authorities[worker.Index].Address)
-	if err != nil {
+	address := e.testbed.Genesis.Authorities[worker.Index].Address
+	probeConn, probeErr := e.network.openProbeSocket(address)
+	monitorConn, err := e.network.openProbeSocket(address)
+	if err = errors.Join(probeErr, err); err != nil {
 		return err
 	}
-	err = e.testbed.RunAuthority(ctx, worker.Index, directory, e.network.bindAddress, probeConn, e.network.wrapAuthoritySocket)
+	err = e.testbed.RunAuthority(ctx, worker.Index, directory, e.network.bindAddress, probeConn, monitorConn, e.network.wrapAuthoritySocket)
 	return errors.Join(err, e.writeLiarCounts(worker))
 }
 

@@ -12,6 +12,7 @@ import (
 	"example.com/cohortnet/internal/authority/ledger"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/network/request"
+	"example.com/cohortnet/internal/node"
 	"example.com/cohortnet/internal/testing/testnet"
 )
 
@@ -40,7 +41,19 @@ func NewWithSampledLedger(t *testing.T, parameters epoch.Parameters, rosterSampl
 	})
 	n.requireNoError(err)
 	t.Cleanup(func() { n.requireNoError(started.Close()) })
+	n.realAuthority = started
 	return n
+}
+
+// MonitorCohorts makes the authority of NewWithLedger vote on stalled cohorts, as a real one does.
+func (n *Network) MonitorCohorts() {
+	stopped := make(chan error)
+	go func() {
+		stopped <- n.realAuthority.MonitorCohorts(n.t.Context(), func(config *node.Config) {
+			config.Conn, config.Now = n.sockets.Listen(getAddress(monitorPort)), time.Now
+		})
+	}()
+	n.t.Cleanup(func() { n.requireNoError(<-stopped) })
 }
 
 // soloEngine implements authority.Engine for one authority that never changes. It executes a block per blockInterval.

@@ -40,13 +40,15 @@ type Network struct {
 	configs     []node.Config
 	addresses   []netip.AddrPort
 	authorities []*scriptedAuthority
+	// realAuthority is that of NewWithLedger.
+	realAuthority *authority.Authority
 }
 
 func getAddress(port int) netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 2}), uint16(port))
 }
 
-const authorityPort, consensusPort, probePort = 60_000, 60_001, 60_002
+const authorityPort, consensusPort, probePort, monitorPort = 60_000, 60_001, 60_002, 60_003
 
 func generateNetwork(t *testing.T, parameters epoch.Parameters) (*epoch.Genesis, []authority.Secret) {
 	t.Helper()
