@@ -3,6 +3,7 @@ package api
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/node"
@@ -43,6 +44,8 @@ type Error struct {
 	Status Status  `json:"status"`
 	Reason string  `json:"reason"`
 	Faults []Fault `json:"faults,omitempty"`
+	// CompleteBy is that of seeker.RefusedError.
+	CompleteBy time.Time `json:"complete_by,omitzero"`
 	// ResumeToken is set if a refused sample had pinned a snapshot. See SampleQuery.
 	ResumeToken string `json:"resume_token,omitempty"`
 	// Trace is set for a refused sample with SampleQuery.IncludeTrace.
@@ -66,7 +69,7 @@ func ClassifyError(err error) *Error {
 		return classified
 	}
 	if refused, ok := errors.AsType[*seeker.RefusedError](err); ok {
-		return &Error{Status: StatusRefused, Reason: err.Error(), Faults: convertAll(refused.Faults, newFault), Trace: newTrace(refused.Trace)}
+		return &Error{Status: StatusRefused, Reason: err.Error(), Faults: convertAll(refused.Faults, newFault), CompleteBy: refused.CompleteBy, Trace: newTrace(refused.Trace)}
 	}
 	switch notSaved, isNotSaved := errors.AsType[*provider.NotSavedError](err); {
 	case errors.Is(err, node.ErrSeekOnly), errors.Is(err, provider.ErrTopicLimit), errors.Is(err, provider.ErrSuperseded):

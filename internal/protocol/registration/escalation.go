@@ -30,6 +30,8 @@ type escalation struct {
 	// unacknowledged is a queue of seat indexes. Its first unsentCount have no call in the current pass.
 	unacknowledged []int
 	unsentCount    int
+	// omittedCount seats of a replaced cohort get no calls, because they knew a later header before the entry.
+	omittedCount int
 	// ackedSince is the earliest issue time whose acknowledgement counts. needsRestart is set if the entry is later.
 	ackedSince   int64
 	needsRestart bool
@@ -84,7 +86,7 @@ func (r *Registration) advanceEscalation(now int64, w *write, e *escalation, out
 	if restartsAt := e.passStartedAt + mempool.MaxPassDuration; e.needsRestart && isRunning && now < min(restartsAt, e.getRetryTime()) {
 		out.addDeadline(restartsAt)
 	} else if e.needsRestart {
-		e.restartPasses(now, r.random.Perm(len(e.owner.cohort.Members)), isAccepted)
+		e.restartPasses(now, r.owners.listUninformedSeats(e.owner, r.random.Perm(len(e.owner.cohort.Members))), isAccepted)
 	}
 	if e.hasQuorum() && e.unsentCount == 0 {
 		return
@@ -118,6 +120,7 @@ func (e *escalation) restartPasses(now int64, seatIndexes []int, isAccepted bool
 		acknowledged := slices.DeleteFunc(seatIndexes, func(seatIndex int) bool { return slices.Contains(e.unacknowledged, seatIndex) })
 		seatIndexes = slices.Concat(e.unacknowledged, acknowledged)
 	}
+	e.omittedCount = len(e.owner.cohort.Members) - len(seatIndexes)
 	e.needsRestart = false
 	e.ackedSince = e.entry.Record.IssuedAt()
 	e.unacknowledged = seatIndexes
@@ -155,14 +158,16 @@ func (e *escalation) countAcks() int {
 	if e.passCount == 0 {
 		return 0
 	}
-	return len(e.owner.cohort.Members) - len(e.unacknowledged)
+	return len(e.owner.cohort.Members) - e.omittedCount - len(e.unacknowledged)
 }
 
 func (e *escalation) isAccepted() bool {
 	return e.countAcks() > certificate.ComputeFaultLimit(len(e.owner.cohort.Members))
 }
 
-func (e *escalation) hasQuorum() bool { return e.countAcks() >= e.owner.cohort.Keys.QuorumSize() }
+func (e *escalation) hasQuorum() bool {
+	return e.countAcks()+e.omittedCount >= e.owner.cohort.Keys.QuorumSize()
+}
 
 // takeRecipients returns the seats that the pass and uplink allow to be called at now.
 func (e *escalation) takeRecipients(now int64, uplink *Uplink, isUrgent bool, out *Output) (seatIndexes []int) {

@@ -9,6 +9,7 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/protocol/cohort/mempool"
 )
 
 // maxTraceLead is the time, in ms, to fetch the predecessors' headers and descriptors before an escalation.
@@ -58,6 +59,15 @@ func (h *ownerHistory) isKnown(id epoch.CohortID) bool {
 
 func (h *ownerHistory) isPredecessor(o *owner) bool {
 	return slices.ContainsFunc(h.predecessors, func(p predecessor) bool { return p.id == o.id })
+}
+
+// listUninformedSeats returns those of seatIndexes that can still sign for o, if they are honest.
+func (h *ownerHistory) listUninformedSeats(o *owner, seatIndexes []int) []int {
+	index := slices.IndexFunc(h.predecessors, func(p predecessor) bool { return p.id == o.id })
+	if index < 0 {
+		return seatIndexes
+	}
+	return slices.DeleteFunc(seatIndexes, h.predecessors[index].informedSeats.Contains)
 }
 
 func (h *ownerHistory) addPredecessor(replaced *owner) {
@@ -163,11 +173,17 @@ func (r *Registration) isCertifiedAfterReplacement(signer *owner, checkpoint *sn
 	return true
 }
 
+// mustRenewListed reports whether saved replaces a lease that can lapse in the active owner before its members flag the
+// absence of saved. A receipt of a replaced cohort must then confirm nothing, because that would end the renewals.
+func (r *Registration) mustRenewListed(saved record.Record) bool {
+	return r.isReplacingListed() && !saved.HasSameContent(*r.listed) && r.listed.Lease() < mempool.ChangeDueLead
+}
+
 // requireOwnerReceipt keeps the requested write and its escalation time, although a replaced cohort has saved the record.
 // A settled gap relies on each provider to reach the active owner's state or flag. Call it before SetListed.
 func (r *Registration) requireOwnerReceipt(saved record.Record) {
 	switch {
-	case r.content.sample.IsWithdrawal() || r.provisional != nil && !saved.Supersedes(*r.provisional):
+	case r.content.sample.IsWithdrawal() || r.provisional != nil && !saved.Supersedes(r.provisional.record):
 	case r.requested.isSigned():
 		r.ownerEscalatesAt = min(r.ownerEscalatesAt, r.getEscalationTime(r.requested))
 	default:

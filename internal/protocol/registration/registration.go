@@ -107,8 +107,8 @@ type Registration struct {
 	isVersion1, hasPendingRequest bool
 	// listed is the latest record that the cohort is known to hold, or nil.
 	listed *record.Record
-	// provisional is the record of the latest provisional receipt for the running request, or nil.
-	provisional *record.Record
+	// provisional is the latest one for the running request, or nil.
+	provisional *provisionalReceipt
 	// ownerEscalatesAt is Never unless only a replaced cohort is known to hold listed. The requested write then
 	// continues until the active owner returns a receipt, and is escalated to that owner from this time on.
 	ownerEscalatesAt int64
@@ -309,7 +309,8 @@ func (r *Registration) getRefreshTime(hasOwner bool) int64 {
 	case r.hasHeaderHint:
 		return r.refreshedAt + hintedRefreshInterval
 	case hasOwner && r.renewal == nil && r.requested.isSigned():
-		refreshesAt = max(refreshesAt, min(r.getEscalationTime(r.requested)-refreshInterval, r.refreshedAt+maxRefreshInterval))
+		escalatesAt := max(r.getEscalationTime(r.requested), r.getProvisionalEscalationTime(r.requested))
+		refreshesAt = max(refreshesAt, min(escalatesAt-refreshInterval, r.refreshedAt+maxRefreshInterval))
 	}
 	for _, w := range []*write{r.renewal, r.requested} {
 		switch {
@@ -456,15 +457,6 @@ func (r *Registration) getEscalationTime(w *write) int64 {
 		return Never // Members hold no withdrawals.
 	}
 	return r.getScheduledTime(w) - r.getLead(w)
-}
-
-// getProvisionalEscalationTime returns when w must be escalated to the cohorts that hold r.provisional, or 0 if that does not defer it.
-func (r *Registration) getProvisionalEscalationTime(w *write) int64 {
-	saved := r.provisional
-	if saved == nil || !r.status.IsConfirmed || !saved.HasSameContent(w.entry.Record) {
-		return 0
-	}
-	return saved.IssuedAt() + r.getSchedule(*saved).GetEscalationAge() - r.getLead(w)
 }
 
 // getLead returns how long the calls of w can wait for the uplink. Those of a change wait for the renewals.

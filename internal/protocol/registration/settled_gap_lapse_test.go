@@ -1,8 +1,6 @@
 package registration
 
 import (
-	"errors"
-	"fmt"
 	"testing"
 
 	"example.com/cohortnet/internal/format/epoch"
@@ -11,15 +9,13 @@ import (
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/protocol/cohort/mempool"
 	"example.com/cohortnet/internal/testing/fixture"
-	"example.com/cohortnet/internal/testing/knownissue"
 )
 
 // Generation 2 saves each record of the first lease, returns no receipt, and censors the second lease.
-func TestKnownIssueShorterLeaseLapsesUnflaggedAfterPredecessorConfirmsChange(t *testing.T) {
+func TestShorterLeaseNeverLapsesUnflaggedAfterPredecessorSavesChange(t *testing.T) {
 	successorPeers := fixture.NewPeers(cohortSize)
 	template := newHarness(t, 4)
 	template.directory.latest = template.directory.AddGeneration(startTime, endTime, nil, successorPeers)
-	var failures []error
 	for _, confirmsChange := range []bool{false, true} {
 		for _, lease := range []int64{10_000, 30_000, 60_000} {
 			for _, changeDelay := range []int64{70_000, 78_000} {
@@ -50,15 +46,11 @@ func TestKnownIssueShorterLeaseLapsesUnflaggedAfterPredecessorConfirmsChange(t *
 						}
 					}
 				}
-				if len(offsets) == 0 {
-					continue
-				}
-				err := fmt.Errorf("lease=%d, changeDelay=%d: unflagged checkpoints lack the provider at offsets=%v s after the change", lease, changeDelay, offsets)
-				if failures = append(failures, err); !confirmsChange {
-					t.Error(err)
+				if len(offsets) > 0 {
+					t.Errorf("confirmsChange=%t, lease=%d, changeDelay=%d: unflagged checkpoints lack the provider at offsets=%v s after the change",
+						confirmsChange, lease, changeDelay, offsets)
 				}
 			}
 		}
 	}
-	knownissue.Report(t, "settled-gap-lapse", errors.Join(failures...))
 }

@@ -43,7 +43,7 @@ func (r *Registration) submitWrite(now int64, w *write, active *owner, out *Outp
 		w.submission = &submission{destination: destination{owner: active}, seatIndexes: r.random.Perm(min(len(active.cohort.Members), epoch.CoordinatorCount))}
 	}
 	s := w.submission
-	switch isNew := s.updateEntry(w.entry); {
+	switch isNew := s.updateEntry(r.selectSubmittedEntry(w, active)); {
 	case isNew && r.isRenewal(w):
 		s.startAttempt(renewalFanOut, retryAt)
 	case isNew:

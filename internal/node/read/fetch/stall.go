@@ -31,7 +31,10 @@ const (
 // stall is what a client knows of a topic without a complete snapshot. stallTable.mutex guards it.
 type stall struct {
 	// pin is the best snapshot since the stall began, whatever its age.
-	pin *Pin
+	pin      *Pin
+	majority majority
+	// startedAt is the time of the certificate with which the stall was first confirmed.
+	startedAt int64
 	// isDiscarded is set if no search could renew the stall. Waiting lookups then run their own.
 	isDiscarded bool
 	// confirmedAt is when a search last ended with pinSearch.isStallConfirmed.
@@ -77,14 +80,14 @@ func (c *Client) PinForLookup(ctx context.Context, topic record.TopicID, allowPa
 	}
 	c.stalls.mutex.Lock()
 	defer c.stalls.mutex.Unlock()
-	s := c.recordPin(pin, search.isStallConfirmed)
+	s := c.recordPin(pin, search)
 	if s == nil {
 		return pin, nil
 	}
 	if !search.isStallConfirmed {
 		c.startStallSearch(topic, s)
 	}
-	return s.pin, nil
+	return c.selectStalledPin(s), nil
 }
 
 // pinStalledTopic returns the best snapshot of topic, or nil unless a stall has been confirmed within stallLifetime.
@@ -118,7 +121,22 @@ func (c *Client) pinStalledTopic(ctx context.Context, topic record.TopicID) *Pin
 	if s.isDiscarded || s.pin.IsFromFuture(now) {
 		return nil
 	}
-	return s.pin
+	return c.selectStalledPin(s)
+}
+
+// selectStalledPin requires c.stalls.mutex.
+func (c *Client) selectStalledPin(s *stall) *Pin {
+	return s.majority.selectPin(s.pin, c.Now(), c.config.Genesis.Parameters.DefaultLease)
+}
+
+// GetStallStart returns the time from which topic is known to have had no complete snapshot, or else the current time.
+func (c *Client) GetStallStart(topic record.TopicID) int64 {
+	c.stalls.mutex.Lock()
+	defer c.stalls.mutex.Unlock()
+	if s := c.stalls.stalls[topic]; s != nil && time.Since(s.confirmedAt) <= stallLifetime {
+		return s.startedAt
+	}
+	return c.Now()
 }
 
 // startStallSearch does nothing while a search for s is in progress. It requires c.stalls.mutex.
@@ -134,9 +152,11 @@ func (c *Client) startStallSearch(topic record.TopicID, s *stall) {
 	search.wait, search.endWait = context.WithTimeout(context.Background(), waitTimeout)
 	s.search = search
 	isLikelyStalled := time.Since(s.confirmedAt) < likelyStallDuration
+	hasMajority := s.majority.pin != nil && !s.majority.hasMissedRecords
 	isStarted := c.tasks.startTask(c.config.Options.Timeout, func(ctx context.Context) {
 		defer search.endWait()
-		renewal := &pinSearch{topic: topic, isRenewal: true, startsWithWave: isLikelyStalled, endWave: func() bool { search.endWait(); return false }}
+		renewal := &pinSearch{topic: topic, isRenewal: true, startsWithWave: isLikelyStalled, hasMajority: hasMajority}
+		renewal.endWave = func() bool { search.endWait(); return false }
 		pin, err := c.runSearch(ctx, renewal)
 		c.stalls.mutex.Lock()
 		defer c.stalls.mutex.Unlock()
@@ -144,7 +164,7 @@ func (c *Client) startStallSearch(topic record.TopicID, s *stall) {
 		switch {
 		case c.stalls.stalls[topic] != s: // Another search has found a complete snapshot meanwhile.
 		case err == nil:
-			c.recordPin(pin, renewal.isStallConfirmed)
+			c.recordPin(pin, renewal)
 		case errors.Is(err, ErrNoSnapshot) && !rpc.IsOverload(err): // The root cohort's successor has no quorum either.
 			if len(renewal.offers) == 0 || renewal.isStallConfirmed { // Invalid offers can end a search early.
 				s.confirmedAt = time.Now()
@@ -161,8 +181,8 @@ func (c *Client) startStallSearch(topic record.TopicID, s *stall) {
 	}
 }
 
-// recordPin applies the result of a search, and returns the stall of its topic or nil. It requires c.stalls.mutex.
-func (c *Client) recordPin(pin *Pin, isConfirmed bool) *stall {
+// recordPin applies the result of search, and returns the stall of its topic or nil. It requires c.stalls.mutex.
+func (c *Client) recordPin(pin *Pin, search *pinSearch) *stall {
 	t := &c.stalls
 	s := t.stalls[pin.Topic]
 	if !pin.isSettled() {
@@ -189,10 +209,18 @@ func (c *Client) recordPin(pin *Pin, isConfirmed bool) *stall {
 		s = &stall{pin: pin}
 		t.stalls[pin.Topic] = s
 	}
-	if isExpired := time.Since(s.confirmedAt) > stallLifetime; isExpired || s.pin.IsFromFuture(now) || c.compareOffers(pin.Proof, s.pin.Proof, now) >= 0 {
+	isExpired := time.Since(s.confirmedAt) > stallLifetime
+	if isExpired || s.pin.IsFromFuture(now) || c.compareOffers(pin.Proof, s.pin.Proof, now) >= 0 {
 		s.pin = pin
 	}
-	if isConfirmed {
+	if isExpired {
+		s.startedAt = min(pin.Proof.Certificate.Checkpoint.Timestamp, now)
+	}
+	if !hasStaleManifest(s.pin.Proof, now) {
+		s.majority = majority{}
+	}
+	s.majority.addSearch(search.majority)
+	if search.isStallConfirmed {
 		s.confirmedAt = time.Now()
 	}
 	return s

@@ -3,10 +3,12 @@ package fetch
 import (
 	"net/netip"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/rpc"
 )
@@ -30,9 +32,22 @@ type verifiedReplies struct {
 	// hasDescriptor is false if the first pass had only referrals, which liars can choose.
 	hasDescriptor              bool
 	answerCount, overloadCount atomic.Int32
+	// proofs maps each server to the *snapshot.IndexProof that it has offered.
+	proofs sync.Map
 }
 
-func (r *verifiedReplies) addReply(response *message.PinResponse, err error) {
+func (r *verifiedReplies) listVersions() offeredVersions {
+	versions := offeredVersions{}
+	for server, proof := range r.proofs.Range {
+		versions[server.(netip.AddrPort)] = message.ComputeVersionID(proof.(*snapshot.IndexProof))
+	}
+	return versions
+}
+
+func (r *verifiedReplies) addReply(server netip.AddrPort, sent *message.PinRequest, response *message.PinResponse, err error) {
+	if err == nil && response.Proof != nil && sent.KnownTimestamp == 0 { // Otherwise only later versions would count.
+		r.proofs.Store(server, response.Proof)
+	}
 	switch {
 	case rpc.IsOverload(err), err == nil && response.IsOverloaded:
 		r.overloadCount.Add(1)

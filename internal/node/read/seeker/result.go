@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/format/epoch"
@@ -209,6 +210,9 @@ type RefusedError struct {
 	Lookup *Lookup
 	// Trace is set if the lookup was traced.
 	Trace *Trace
+	// CompleteBy is when complete results are expected at the latest, if no lost peer returns and no further one fails.
+	// It is zero unless a cohort has stalled or is recovering.
+	CompleteBy time.Time
 }
 
 func (e *RefusedError) Error() string {
@@ -220,6 +224,9 @@ func (e *RefusedError) Error() string {
 	}
 	if omittedCount := len(e.Faults) - maxListedCount; omittedCount > 0 {
 		fmt.Fprintf(&message, "; %d more faults", omittedCount)
+	}
+	if !e.CompleteBy.IsZero() {
+		fmt.Fprintf(&message, "; complete results are expected by %s at the latest", e.CompleteBy.Format(time.RFC3339))
 	}
 	return message.String()
 }

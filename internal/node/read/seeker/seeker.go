@@ -11,6 +11,7 @@ package seeker
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -148,7 +149,7 @@ func (s *Seeker) prepareProof(ctx context.Context, result *Result, allowPartial 
 func (s *Seeker) refuseTopic(topic record.TopicID, fault Fault) *RefusedError {
 	s.refusedCount.Add(1)
 	s.failedTopic.Store(&topic)
-	return &RefusedError{Topic: topic, Faults: []Fault{fault}}
+	return &RefusedError{Topic: topic, Faults: []Fault{fault}, CompleteBy: s.estimateRecovery(topic, nil, []Fault{fault})}
 }
 
 // finishLookup sets the status of result from its faults, or converts it to a refusal.
@@ -160,6 +161,9 @@ func (s *Seeker) finishLookup(result *Result, allowPartial bool) (*Result, error
 	if len(result.Faults) > 0 {
 		s.failedTopic.Store(new(result.Pin.Topic))
 	}
+	if slices.ContainsFunc(result.Faults, func(fault Fault) bool { return fault.Reason == ReasonUnavailable }) {
+		s.fetcher.ReportUnavailable(result.Pin.Topic)
+	}
 	result.setBound()
 	switch {
 	case len(result.Faults) == 0:
@@ -170,7 +174,7 @@ func (s *Seeker) finishLookup(result *Result, allowPartial bool) (*Result, error
 		result.Status = StatusPartial
 	default:
 		s.refusedCount.Add(1)
-		return nil, &RefusedError{Topic: result.Pin.Topic, Faults: result.Faults, Lookup: result.Lookup}
+		return nil, &RefusedError{Topic: result.Pin.Topic, Faults: result.Faults, Lookup: result.Lookup, CompleteBy: s.estimateRecovery(result.Pin.Topic, result.Pin, result.Faults)}
 	}
 	return result, nil
 }
