@@ -205,6 +205,45 @@ test("dashboard", async (context) => {
     }
   });
 
+  await context.test("shows no outage after the page was hidden", async () => {
+    /** @param {boolean} isHidden */
+    const setHidden = (isHidden) =>
+      page.evaluate((value) => {
+        Object.defineProperty(document, "hidden", { value, configurable: true });
+        document.dispatchEvent(new Event("visibilitychange"));
+      }, isHidden);
+    await waitForNodeState("ready");
+    await setHidden(true);
+    await sleep(10_000);
+    await page.route("**/v1/{cohorts,topics/workers}", () => {});
+    await setHidden(false);
+    assert.equal(await page.locator("#topic-state").textContent(), "checking");
+    assert.equal(await page.locator('[data-state="stale"], #topic-alerts li').count(), 0);
+    await page.unrouteAll({ behavior: "ignoreErrors" });
+    await page.reload();
+  });
+
+  await context.test("keeps one layout when refusals follow an old snapshot", async () => {
+    const shard = { prefix: "", count: 5, count_bucket: 4, age_ms: 60_000, cohort: 0 };
+    const faults = [{ prefix: "", reason: "no_snapshot", detail: "" }];
+    const topic = { status: "partial", population: 5, generation: 1, shards: [shard] };
+    const cohort = { index: 0, status: "partial", size: 7, signer_count: 7, record_count: 0, age_ms: 60_000 };
+    try {
+      await page.route("**/v1/cohorts", (route) => route.fulfill({ json: { cohorts: [cohort] } }));
+      await page.route("**/v1/topics/workers", (route) => route.fulfill({ json: topic }));
+      await page.getByText("Providers last certified").waitFor();
+      await page.locator('.cohort[data-state="stale"]').waitFor();
+      const refusal = { status: "refused", reason: "", faults, complete_by: "2030-01-01T00:00:00Z" };
+      await page.route("**/v1/topics/workers", (route) => route.fulfill({ status: 503, json: refusal }));
+      await page.locator("#topic-alerts").getByText("Complete results are expected by").waitFor();
+      assert.equal(await page.locator("#topic-state").textContent(), "stale");
+      assert.equal(await page.locator(".figures dd").first().textContent(), "5");
+    } finally {
+      await page.unrouteAll({ behavior: "wait" });
+    }
+    await page.locator('#topic-state[data-state="complete"]').waitFor();
+  });
+
   await context.test(
     "shows nothing as healthy while the peers are paused, and clears the errors afterwards",
     async () => {

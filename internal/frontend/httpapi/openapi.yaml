@@ -647,6 +647,7 @@ components:
         status: { type: string, enum: [refused, not_saved, invalid, not_found, conflict, denied, failed] }
         reason: { type: string }
         faults: { type: array, items: { $ref: "#/components/schemas/Fault" } }
+        complete_by: { type: string, format: date-time, description: "In an outage, when complete results are expected at the latest." }
         resume_token: { type: string }
         trace: { $ref: "#/components/schemas/Trace" }
         ack_count: { type: integer }

@@ -40,6 +40,9 @@ const EXPLANATIONS_BY_REASON = new Map([
 /** The node requires an API token, and none or a wrong one is stored. */
 export class UnauthorizedError extends Error {}
 
+/** The node answers, but its lookup was refused. */
+export class RefusedError extends Error {}
+
 /**
  * Stores text without the whitespace and typographic quotes around it, unless a header cannot carry it.
  * @param {string} text
@@ -84,8 +87,14 @@ async function fetchJSON(path, headers = {}) {
   const body = await response.json().catch((cause) => {
     throw new Error(`The node or a proxy sent an unreadable response with HTTP status ${response.status}.`, { cause });
   });
+  if (!response.ok && body.faults) {
+    const recovery = body.complete_by
+      ? ` Complete results are expected by ${new Date(body.complete_by).toLocaleTimeString()} at the latest.`
+      : "";
+    throw new RefusedError(explainFault(body.faults[0]) + recovery);
+  }
   if (!response.ok) {
-    throw new Error(body.faults ? explainFault(body.faults[0]) : body.reason);
+    throw new Error(body.reason);
   }
   return body;
 }

@@ -22,13 +22,23 @@ export function advanceAges(items, elapsedMs) {
 /** Repeats the rendering of the latest response. */
 export class AgingView {
   #timer = 0;
+  #renderPending;
+
+  /** @param {() => void} renderPending shows that no current response exists, although nothing has failed */
+  constructor(renderPending) {
+    this.#renderPending = renderPending;
+    renderPending();
+    // A hidden page does not poll, so its last response would appear stale.
+    document.addEventListener("visibilitychange", () => document.hidden && this.setRenderer(renderPending));
+  }
 
   /** @param {(elapsedMs: number) => void} render receives the time since this call */
   setRenderer(render) {
     // Unlike performance.now(), this clock continues while the computer sleeps.
     const receivedAt = Date.now();
+    const renderCurrent = document.hidden ? this.#renderPending : render;
     window.clearInterval(this.#timer);
-    this.#timer = window.setInterval(() => render(Math.abs(Date.now() - receivedAt)), RENDER_INTERVAL_MS);
-    render(0);
+    this.#timer = window.setInterval(() => renderCurrent(Math.abs(Date.now() - receivedAt)), RENDER_INTERVAL_MS);
+    renderCurrent(0);
   }
 }

@@ -1,11 +1,11 @@
 // Entry point: connects the API to the views. The topic is the page's ?topic= parameter.
 
-import { fetchCohorts, fetchStatus, fetchTopic, isTopicID, storeToken } from "./api.js";
+import { fetchCohorts, fetchStatus, fetchTopic, isTopicID, RefusedError, storeToken } from "./api.js";
 import { escapeText, getElement, renderAlerts } from "./dom.js";
 import { AgingView } from "./freshness.js";
-import { renderCohorts, renderStatus, renderStatusDelay, renderStatusError } from "./node.js";
+import { renderCohorts, renderPendingCohorts, renderStatus, renderStatusDelay, renderStatusError } from "./node.js";
 import { SampleView } from "./sample.js";
-import { renderTopic, renderTopicError } from "./topic.js";
+import { renderPendingTopic, renderTopic, renderTopicError } from "./topic.js";
 
 const REFRESH_INTERVAL_MS = 2_000;
 const COHORT_REFRESH_INTERVAL_MS = 3_000; // each refresh queries every cohort
@@ -19,11 +19,16 @@ const SLOW_RESPONSE_MS = 2_000;
  */
 async function pollWhileVisible(intervalMs, refresh, renderError) {
   for (;;) {
-    const interval = new Promise((resolve) => setTimeout(resolve, intervalMs));
+    const waiting = new AbortController();
+    const interval = new Promise((resolve) => {
+      setTimeout(resolve, intervalMs);
+      document.addEventListener("visibilitychange", resolve, { signal: waiting.signal });
+    });
     if (!document.hidden) {
       await refresh().catch(renderError);
     }
     await interval;
+    waiting.abort();
   }
 }
 
@@ -33,7 +38,7 @@ async function refreshStatus() {
 }
 
 function watchCohorts() {
-  const view = new AgingView();
+  const view = new AgingView(renderPendingCohorts);
   const refreshCohorts = async () => {
     const { cohorts } = await fetchCohorts();
     view.setRenderer((elapsedMs) => renderCohorts(cohorts, elapsedMs));
@@ -51,13 +56,20 @@ function openTopic(topic) {
   getElement("topic-list").hidden = true;
   getElement("topic-view").hidden = false;
   const samples = new SampleView(topic);
-  const view = new AgingView();
+  const view = new AgingView(renderPendingTopic);
+  /** @type {(error: Error) => void} */
+  let renderRefusal = renderTopicError;
   const refreshTopic = async () => {
     const described = await fetchTopic(topic);
+    const receivedAt = Date.now();
+    // In an outage, refusals alternate with old snapshots. Both get one layout.
+    renderRefusal = (error) => renderTopic(described, Math.abs(Date.now() - receivedAt), error);
     view.setRenderer((elapsedMs) => renderTopic(described, elapsedMs));
     samples.setTopic(described);
   };
-  pollWhileVisible(REFRESH_INTERVAL_MS, refreshTopic, (error) => view.setRenderer(() => renderTopicError(error)));
+  pollWhileVisible(REFRESH_INTERVAL_MS, refreshTopic, (error) =>
+    view.setRenderer(() => (error instanceof RefusedError ? renderRefusal(error) : renderTopicError(error))),
+  );
 }
 
 getElement("token-form").addEventListener("submit", (event) => {

@@ -110,6 +110,12 @@ export function renderCohorts(cohorts, elapsedMs, alerts = []) {
   renderNodeBadge();
 }
 
+export function renderPendingCohorts() {
+  renderAlerts("cohort-alerts", []);
+  renderChildren("cohorts", createElement("small", "Checking the cohorts…"));
+  renderNodeBadge();
+}
+
 /** @param {Cohort} cohort */
 function createCohortTile(cohort) {
   const details =
@@ -119,7 +125,7 @@ function createCohortTile(cohort) {
           `${cohort.record_count.toLocaleString()} records · ${formatAge(cohort.age_ms)}`,
         ]
       : [cohort.status !== "refused" ? `Shards of split topics · ${formatAge(cohort.age_ms)}` : "No certificate"];
-  const state = cohort.status === "complete" && isStale(cohort) ? "stale" : cohort.status;
+  const state = cohort.status !== "refused" && isStale(cohort) ? "stale" : cohort.status;
   if (state !== "complete") {
     details.push(state);
   }

@@ -23,26 +23,36 @@ function ageTopic(topic, elapsedMs) {
 /**
  * @param {Topic} received
  * @param {number} elapsedMs the time since the response
+ * @param {Error} [refusal] of a later request
  */
-export function renderTopic(received, elapsedMs) {
+export function renderTopic(received, elapsedMs, refusal) {
   const topic = ageTopic(received, elapsedMs);
   const faults = topic.faults ?? [];
-  const isEmpty = topic.status === "complete" && topic.population === 0;
-  renderBadge("topic-state", isEmpty ? "empty" : topic.status);
+  const isComplete = topic.status === "complete" && !refusal;
+  const isEmpty = isComplete && topic.population === 0;
+  const incompleteState = topic.shards.every(isStale) ? "stale" : "partial";
+  renderBadge("topic-state", isEmpty ? "empty" : isComplete ? "complete" : incompleteState);
   renderAlerts("topic-alerts", [
     ...(isEmpty ? ["Nobody provides this topic. Names are case-sensitive, so check the spelling."] : []),
     ...(topic.warnings ?? []),
-    ...faults.map(explainFault),
+    ...(refusal ? [refusal.message] : faults.map(explainFault)),
   ]);
   renderChildren(
     "topic-figures",
-    createFigure("Live providers", topic.population.toLocaleString()),
+    createFigure(isComplete ? "Live providers" : "Providers last certified", topic.population.toLocaleString()),
     createFigure("Shards", topic.shards.length.toLocaleString()),
     createFigure("Oldest certificate", formatAge(Math.max(0, ...topic.shards.map((shard) => shard.age_ms)))),
     createFigure("Generation", topic.generation.toLocaleString()),
   );
   const faultyPrefixes = faults.map((fault) => fault.prefix);
   renderChildren("shard-tree", createSubtree("", topic.shards, faultyPrefixes));
+}
+
+export function renderPendingTopic() {
+  renderBadge("topic-state", "checking");
+  renderAlerts("topic-alerts", []);
+  renderChildren("topic-figures", createFigure("Live providers", "…"));
+  renderChildren("shard-tree");
 }
 
 /**
