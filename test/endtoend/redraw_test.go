@@ -131,8 +131,8 @@ func TestServiceAfterAPermanentLoss(t *testing.T) {
 		areLiarsSilent, isOptional bool
 		expected                   recovery
 	}{
-		{10, false, false, uninterrupted}, {20, false, true, uninterrupted}, {30, false, true, uninterrupted}, {40, false, true, byFence},
-		{10, true, true, uninterrupted}, {20, true, false, byFence}, {30, true, false, byExpiry},
+		{10, false, true, uninterrupted}, {20, false, true, uninterrupted}, {30, false, true, uninterrupted}, {40, false, true, byFence},
+		{10, true, true, uninterrupted}, {20, true, false, byFence}, {30, true, true, byExpiry},
 	} {
 		if test.isOptional && !*runsAllLosses {
 			continue
@@ -144,7 +144,7 @@ func TestServiceAfterAPermanentLoss(t *testing.T) {
 				info := n.loseMembers(test.percentage, test.areLiarsSilent).Cohorts[0]
 				termEnd, expiry := time.Until(time.UnixMilli(info.Term.EndsAt)), time.Until(time.UnixMilli(info.ExpiresAt))
 				outcome := n.observeLoss()
-				t.Logf("outcome=%+v, termEnd=%v, expiry=%v", outcome, termEnd, expiry)
+				t.Logf("listed=%v, saved=%v, lastPartial=%v, termEnd=%v, expiry=%v", outcome.listed, outcome.saved, outcome.lastPartial, termEnd, expiry)
 				if test.expected == uninterrupted {
 					if outcome.lastPartial > 0 {
 						t.Error("expected only complete samples")

@@ -85,7 +85,7 @@ func (e exchange[Response]) askServers(ctx context.Context, tiers ...request.Tie
 
 func (e exchange[Response]) listHolders(r *route) []request.Tier {
 	lacksShards := func(server netip.AddrPort) bool { return !slices.Contains(r.holders, server) }
-	responders := request.NewTier(slices.DeleteFunc(slices.Clone(e.pin.responders), lacksShards))
+	responders := request.NewTier(r.selectHolders(e.pin.responders))
 	if e.isSpread {
 		return []request.Tier{responders, request.NewTier(r.holders)}
 	}
@@ -124,6 +124,7 @@ func (e exchange[Response]) askHolders(ctx context.Context, r *route) error {
 	// If only the root cohort has stalled, the members of the shards drop its last version, and a sweep cannot replace lying holders.
 	needsVerifiedPass := r.isSplit && e.client.Now()-e.pin.Proof.Certificate.Checkpoint.Timestamp > baseRetention
 	e.policy.MaxCallCount = hintedCallCount
+	e.policy.IsFree = e.policy.IsFree || e.pin.followsOutage && !e.isSpread // Dead servers have used up the retry budget.
 	sharedCount := len(r.listSharedHolders(e.pin))
 	if sharedCount > 0 && !e.isSpread {
 		e.policy.MaxCallCount = min(sharedCount, holderQuota)

@@ -61,7 +61,7 @@ func (s *pinSearch) findMajority(ctx context.Context, best *Pin) majority {
 		}
 		if verified := s.verifyOffer(ctx, o); verified != nil {
 			m.pin = new(*verified)
-			m.pin.responders = best.responders
+			m.pin.responders, m.pin.followsOutage = best.responders, best.followsOutage
 		}
 	}
 	return m

@@ -52,7 +52,7 @@ func (s *pinSearch) planPass(ctx context.Context, cause error) *request.Pass {
 			return nil
 		}
 	}
-	if len(s.offers) > 0 {
+	if len(s.offers) > 0 || s.stalePassCount == 0 && s.canRenewWithWave() {
 		return s.planVerifiedPass(ctx)
 	}
 	if s.isSharedPass && len(s.route.members) > 0 {
@@ -62,18 +62,26 @@ func (s *pinSearch) planPass(ctx context.Context, cause error) *request.Pass {
 	return s.planRetryPass(ctx, rpc.IsOverload(cause))
 }
 
-// planFirstPass is planHintedPass, which a renewal omits or ends at its first offer.
+// planFirstPass is planHintedPass, which ends early if a wave follows it: in an outage, each further server can be dead.
 func (s *pinSearch) planFirstPass(ctx context.Context) *request.Pass {
-	if s.startsWithWave && s.client.config.Resolver.FindCachedCohort(s.route.cohort) != nil {
+	if s.startsWithWave && s.canRenewWithWave() {
 		if pass := s.planVerifiedPass(ctx); pass != nil {
 			return pass
 		}
 	}
 	pass := s.planHintedPass(ctx)
-	if s.isRenewal {
-		pass.Tiers = endTiersWhen(pass.Tiers, func() bool { return len(s.offers) > 0 })
+	if s.canRenewWithWave() { // The engine avoids the responders for their stale offers, and would prefer dead servers.
+		pass.Tiers = slices.Insert(pass.Tiers, 0, request.NewTier(s.route.selectHolders(s.responders)))
+		pass.InitialCount, pass.MaxCallCount = 1, 1
+	}
+	if s.endWave != nil {
+		pass.Tiers = endTiersWhen(pass.Tiers, func() bool { return len(s.offers) > 0 && (s.isRenewal || s.callCount.Load() >= hintedOfferCount) })
 	}
 	return pass
+}
+
+func (s *pinSearch) canRenewWithWave() bool {
+	return s.isRenewal && s.client.config.Resolver.FindCachedCohort(s.route.cohort) != nil
 }
 
 // planHintedPass asks the best known servers.
@@ -142,7 +150,7 @@ func (s *pinSearch) planVerifiedPass(ctx context.Context) *request.Pass {
 	replicaTiers := s.locateVerifiedServers(ctx)
 	s.route = c.planRoute(s.topic)
 	if s.stalePassCount == 0 {
-		s.replies = &verifiedReplies{hasDescriptor: c.config.Resolver.FindCachedCohort(s.route.cohort) != nil}
+		s.replies = &verifiedReplies{offered: offeredVersions{}, hasDescriptor: c.config.Resolver.FindCachedCohort(s.route.cohort) != nil}
 	}
 	isWave := s.stalePassCount == 0 && s.endWave != nil
 	planned := s.buildPinRequest(false)

@@ -43,6 +43,8 @@ type Pin struct {
 	holders, outvoted []netip.AddrPort
 	// responders offered a snapshot during the search for one that is not complete. Many other servers are probably down.
 	responders []netip.AddrPort
+	// followsOutage is set if the verified servers of that search were not overloaded.
+	followsOutage bool
 }
 
 // IsComplete reports whether every shard yields complete results at now.

@@ -152,10 +152,10 @@ func (c *Client) startStallSearch(topic record.TopicID, s *stall) {
 	search.wait, search.endWait = context.WithTimeout(context.Background(), waitTimeout)
 	s.search = search
 	isLikelyStalled := time.Since(s.confirmedAt) < likelyStallDuration
-	hasMajority := s.majority.pin != nil && !s.majority.hasMissedRecords
+	hasMajority, responders := s.majority.pin != nil && !s.majority.hasMissedRecords, s.pin.responders
 	isStarted := c.tasks.startTask(c.config.Options.Timeout, func(ctx context.Context) {
 		defer search.endWait()
-		renewal := &pinSearch{topic: topic, isRenewal: true, startsWithWave: isLikelyStalled, hasMajority: hasMajority}
+		renewal := &pinSearch{topic: topic, isRenewal: true, startsWithWave: isLikelyStalled, hasMajority: hasMajority, responders: responders}
 		renewal.endWave = func() bool { search.endWait(); return false }
 		pin, err := c.runSearch(ctx, renewal)
 		c.stalls.mutex.Lock()
@@ -251,10 +251,18 @@ func (c *Client) observeOffer(v verifier, topic record.TopicID, server netip.Add
 	if order >= 0 && s.pin == held && !slices.Contains(best.responders, server) {
 		s.pin = new(*best)
 		s.pin.responders = append(slices.Clone(best.responders[:min(len(best.responders), maxResponderCount-1)]), server)
+		s.pin.followsOutage = held.followsOutage
 	}
 	if search.endsWithOffer {
 		search.endWait()
 	}
+}
+
+// selectHolders returns those of servers that should have every shard of r.topic.
+func (r *route) selectHolders(servers []netip.AddrPort) []netip.AddrPort {
+	return slices.DeleteFunc(slices.Clone(servers), func(server netip.AddrPort) bool {
+		return !slices.Contains(r.holders, server) && !slices.Contains(r.sharedServers, server)
+	})
 }
 
 // isSettled reports whether the search for p found no complete snapshot.

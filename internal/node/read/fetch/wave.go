@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"maps"
 	"net/netip"
 	"slices"
 	"sync"
@@ -8,7 +9,6 @@ import (
 	"time"
 
 	"example.com/cohortnet/internal/format/message"
-	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/rpc"
 )
@@ -32,27 +32,36 @@ type verifiedReplies struct {
 	// hasDescriptor is false if the first pass had only referrals, which liars can choose.
 	hasDescriptor              bool
 	answerCount, overloadCount atomic.Int32
-	// proofs maps each server to the *snapshot.IndexProof that it has offered.
-	proofs sync.Map
+
+	mutex sync.Mutex
+	// servers have answered, in this order. offered omits those that were asked only for later versions.
+	servers []netip.AddrPort
+	offered offeredVersions
+}
+
+func (r *verifiedReplies) listServers() []netip.AddrPort {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Clone(r.servers)
 }
 
 func (r *verifiedReplies) listVersions() offeredVersions {
-	versions := offeredVersions{}
-	for server, proof := range r.proofs.Range {
-		versions[server.(netip.AddrPort)] = message.ComputeVersionID(proof.(*snapshot.IndexProof))
-	}
-	return versions
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return maps.Clone(r.offered)
 }
 
 func (r *verifiedReplies) addReply(server netip.AddrPort, sent *message.PinRequest, response *message.PinResponse, err error) {
-	if err == nil && response.Proof != nil && sent.KnownTimestamp == 0 { // Otherwise only later versions would count.
-		r.proofs.Store(server, response.Proof)
-	}
 	switch {
 	case rpc.IsOverload(err), err == nil && response.IsOverloaded:
 		r.overloadCount.Add(1)
 	case err == nil:
 		r.answerCount.Add(1)
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		if r.servers = append(r.servers, server); response.Proof != nil && sent.KnownTimestamp == 0 {
+			r.offered[server] = message.ComputeVersionID(response.Proof)
+		}
 	}
 }
 
