@@ -24,6 +24,8 @@ const (
 	likelyStallDuration = epoch.MaxSnapshotAge * time.Millisecond
 	// For recentSlotCount slots after a confirmation, the first offer of a background search ends a lookup's wait. Later it takes the whole wave.
 	recentSlotCount = 2
+	// partialWaitTimeout covers a near server and a wave. After a redraw, dead servers can delay the header and the descriptor for seconds.
+	partialWaitTimeout = waveTimeout + 200*time.Millisecond
 	// maxResponderCount bounds Pin.responders of a stalled topic.
 	maxResponderCount = 8
 )
@@ -67,7 +69,7 @@ func (c *Client) PinForLookup(ctx context.Context, topic record.TopicID, allowPa
 	if c.config.Options.DisablePinCache {
 		return c.PinSnapshot(ctx, topic)
 	}
-	if pin := c.pinStalledTopic(ctx, topic); pin != nil {
+	if pin := c.pinStalledTopic(ctx, topic, allowPartial); pin != nil {
 		return pin, nil
 	}
 	search := &pinSearch{topic: topic}
@@ -91,7 +93,7 @@ func (c *Client) PinForLookup(ctx context.Context, topic record.TopicID, allowPa
 }
 
 // pinStalledTopic returns the best snapshot of topic, or nil unless a stall has been confirmed within stallLifetime.
-func (c *Client) pinStalledTopic(ctx context.Context, topic record.TopicID) *Pin {
+func (c *Client) pinStalledTopic(ctx context.Context, topic record.TopicID, allowPartial bool) *Pin {
 	c.stalls.mutex.Lock()
 	s := c.stalls.stalls[topic]
 	if s == nil || time.Since(s.confirmedAt) > stallLifetime {
@@ -104,10 +106,14 @@ func (c *Client) pinStalledTopic(ctx context.Context, topic record.TopicID) *Pin
 	search := s.search
 	c.stalls.mutex.Unlock()
 	if search != nil {
+		timeout := c.config.Options.Timeout / 2
+		if allowPartial {
+			timeout = min(timeout, partialWaitTimeout)
+		}
 		_, span := trace.Start(ctx, trace.PinWait)
 		select {
 		case <-search.wait.Done():
-		case <-time.After(limitToHalf(ctx, c.config.Options.Timeout/2)):
+		case <-time.After(limitToHalf(ctx, timeout)):
 		case <-ctx.Done():
 		}
 		span.End()
