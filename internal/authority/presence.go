@@ -216,7 +216,7 @@ func (t *presenceTable) takeVotes(l *ledger.Ledger, index int, now time.Time) (v
 
 // removeAbsentPeers requires t.mutex.
 func (t *presenceTable) removeAbsentPeers(l *ledger.Ledger, index int, now time.Time) {
-	t.nextSweepAt = now.Add(t.absenceTimeout / 8)
+	t.nextSweepAt = now.Add(t.absenceTimeout / sweepsPerTimeout)
 	maps.DeleteFunc(t.peers, func(_ record.PublicKey, p *presence) bool { return now.Sub(p.seenAt) > t.absenceTimeout })
 	for key := range l.IterateReachableKeys(index) {
 		if p := t.peers[key]; p == nil || p.hasOutdatedRoundTrip(l, index) {

@@ -85,7 +85,7 @@ func (l *Ledger) startRedraw(latest *epoch.Header) bool {
 	if len(indexes) == 0 || !l.allowEarlyDraw() {
 		return false
 	}
-	if size := l.getRecentRosterSize() * restoredRosterPercentage / 100; l.RosterSize() < size {
+	if size := l.getRecentRosterSize() * restoredRosterPercentage / 100; l.EstimateHostCount() < size {
 		s.Return = &pendingReturn{RosterSize: size, MissingAt: s.Time, ExpiresAt: s.Time + l.Parameters().HeaderLifetime}
 	}
 	l.freezeRoster(&pendingShuffle{Layout: latest.Layout, Indexes: indexes, Lead: urgentLead})
@@ -108,7 +108,7 @@ func (l *Ledger) redrawAfterReturn() {
 	case s.Return == nil:
 	case s.Time >= s.Return.ExpiresAt:
 		s.Return = nil
-	case l.RosterSize() < s.Return.RosterSize:
+	case l.EstimateHostCount() < s.Return.RosterSize:
 		s.Return.MissingAt = s.Time
 	case s.Time >= s.Return.MissingAt+returnDelay:
 		s.Return = nil
