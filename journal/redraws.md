@@ -1,0 +1,3 @@
+# Redraws
+
+[spec/redraws.md](../spec/redraws.md) has the rules.
