@@ -142,9 +142,22 @@ func (r *Replica) runPrefetch(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 		case <-headerChanged:
+			_ = request.Sleep(ctx, r.drawPrefetchDelay()) // The loop condition handles cancellation.
 		case <-retry:
 		}
 	}
+}
+
+// drawPrefetchDelay spreads the downloads for an announced header. All replicas learn of it at the same moment, and only
+// the authorities have its descriptors then. A burst would displace their answers to first lookups.
+func (r *Replica) drawPrefetchDelay() time.Duration {
+	const maxDelay = 5 * time.Second
+	latest := r.cache.GetLatestHeader()
+	if latest == nil {
+		return 0
+	}
+	leadTime := time.Duration(latest.ActivatesAt-r.client.Now()) * time.Millisecond
+	return time.Duration(rand.Float64() * float64(min(max(leadTime/2, 0), maxDelay)))
 }
 
 func (r *Replica) fetchDescriptors(ctx context.Context) error {
