@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"example.com/cohortnet/internal/format/codec"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/protocol/sampling"
 )
@@ -74,5 +75,14 @@ func TestOnlyUsedOptionsAreInTheRulesAndTheDigest(t *testing.T) {
 			t.Errorf("key=%s: expected it, and another digest, only in the document with that option", key)
 		}
 		must(Verify(topic.genesis, copyThroughJSON(must(Draw(topic.genesis, document, "round 1")))))
+	}
+}
+
+// Stored digests cover this encoding.
+func TestRulesWithoutOptionsKeepTheirEncoding(t *testing.T) {
+	rules := &Rules{Count: 10, Filter: sampling.Filter{RequiredTags: []string{"gpu"}, MinCapacity: 2}}
+	expected := codec.Encode(map[string]any{"count": 10, "filter": map[string]any{"required_tags": []string{"gpu"}, "min_capacity": 2}})
+	if actual := codec.Encode(rules); !bytes.Equal(actual, expected) {
+		t.Errorf("encoding=%x, expected %x", actual, expected)
 	}
 }
