@@ -235,7 +235,7 @@ func (s *pinSearch) selectBestConfirmed() (best *Pin) {
 	for _, server := range best.outvoted {
 		engine.RecordBusy(server)
 	}
-	best.holders = bestVotes.holders
+	best.holders, best.busyStripes = bestVotes.holders, s.tally.listBusyStripes()
 	nearLimit := computeNearLimit(engine.GetPaths())
 	best.confirmers = slices.DeleteFunc(bestVotes.available, func(server netip.AddrPort) bool { return engine.GetPeer(server).RoundTrip > nearLimit })
 	return best

@@ -39,6 +39,8 @@ type Pin struct {
 	followsSharedPass bool
 	// confirmers are near, hold the version and had bandwidth to spare.
 	confirmers []netip.AddrPort
+	// busyStripes lists, in position order, the stripes in which servers have answered the search, and none had bandwidth to spare.
+	busyStripes []epoch.StripePrefix
 	// holders have claimed to hold the version. outvoted have denied it, or offered a refuted one.
 	holders, outvoted []netip.AddrPort
 	// responders offered a snapshot during the search for one that is not complete. Many other servers are probably down.

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/merkle"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
@@ -79,6 +81,21 @@ func (c *Client) FetchRanks(ctx context.Context, pin *Pin, selections []Selectio
 	return slices.Concat(batches...)
 }
 
+// FetchAllRanks is FetchRanks for a caller that has no use for a part of the records. It asks the busy stripes first, one at a time and in
+// the same order as all other clients. A lookup that one of them refuses then takes no bandwidth from the later ones. See journal/stripes.md.
+func (c *Client) FetchAllRanks(ctx context.Context, pin *Pin, selections []Selection) (results []RankResult) {
+	for _, stripe := range pin.busyStripes {
+		isInStripe := func(selection Selection) bool {
+			return epoch.GetShardStripe(pin.Shards[selection.Shard].Prefix, stripe.Depth) == stripe
+		}
+		results = append(results, c.FetchRanks(ctx, pin, slices.DeleteFunc(slices.Clone(selections), func(s Selection) bool { return !isInStripe(s) }))...)
+		selections = slices.DeleteFunc(slices.Clone(selections), isInStripe)
+	}
+	results = append(results, c.FetchRanks(ctx, pin, selections)...)
+	slices.SortStableFunc(results, func(a, b RankResult) int { return cmp.Compare(a.Shard, b.Shard) })
+	return results
+}
+
 // splitBatches divides selections into requests of at most message.MaxRankCount ranks.
 func splitBatches(selections []Selection) (batches [][]RankResult) {
 	freeCount := 0
@@ -103,11 +120,12 @@ func (c *Client) fetchBatch(ctx context.Context, topicRoute *route, pin *Pin, ba
 	e.isSpread = isSpread
 	e.onDelivery = func(server netip.AddrPort) { c.penalizeOutvoted(r, pin, server) }
 	totalLength := e.policy.ResponseLength << r.stripeDepth // The responses of all stripes share the client's link.
-	if !isSpread && c.isRaceWorthwhile(r, totalLength) {
+	isEager := !isSpread && len(pin.busyStripes) == 0
+	if isEager && c.isRaceWorthwhile(r, totalLength) {
 		e.policy.InitialCount = 2
 	}
 	isLinkFast := c.engine.IsTransferFast(totalLength) || c.presumesFastLink(r, pin, totalLength)
-	if !isSpread && pin.hasSpareCapacity && isLinkFast && c.engine.GetQueueDelay() <= maxQueueDelay/2 {
+	if isEager && pin.hasSpareCapacity && isLinkFast && c.engine.GetQueueDelay() <= maxQueueDelay/2 {
 		e.policy.ExpectsWholeResponse, e.policy.HedgeCount = true, fetchHedgeCount
 	}
 	var callCount, unavailableCount atomic.Int32

@@ -140,6 +140,24 @@ func (t *versionTally) findCommonVersion() (common message.VersionID, isFound bo
 	return common, bestMargin >= minMargin
 }
 
+// listBusyStripes returns Pin.busyStripes. A failed call counts as a busy answer.
+func (t *versionTally) listBusyStripes() (stripes []epoch.StripePrefix) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for index := 0; t.stripeDepth > 0 && index < 1<<t.stripeDepth; index++ {
+		stripe, hasAnswer, hasCapacity := epoch.StripePrefix{Depth: t.stripeDepth, Index: uint8(index)}, false, false
+		for _, b := range t.ballots {
+			if b.dueAt.IsZero() && t.stripes[b.server] == stripe {
+				hasAnswer, hasCapacity = true, hasCapacity || b.servesRecords
+			}
+		}
+		if hasAnswer && !hasCapacity {
+			stripes = append(stripes, stripe)
+		}
+	}
+	return stripes
+}
+
 func (t *versionTally) countVotes(version message.VersionID) (votes versionVotes) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

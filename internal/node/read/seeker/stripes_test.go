@@ -1,6 +1,7 @@
 package seeker_test
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -166,6 +167,33 @@ func TestSeekerPinsAVersionThatALaggingStripeHolds(t *testing.T) {
 		}
 		if sweptCount.Load() > 0 {
 			t.Errorf("sweptCount=%d, expected 0", sweptCount.Load())
+		}
+	})
+}
+
+// The replicas of one stripe claim no spare bandwidth, and refuse all ranks.
+func TestLookupThatABusyStripeRefusesSparesTheOthers(t *testing.T) {
+	options := newStripedOptions(2)
+	options.Links = &readnet.Links{RoundTrips: [][]time.Duration{{20 * time.Millisecond}}}
+	runOnNetwork(t, options, func(t *testing.T, network *readnet.Network) {
+		client := network.NewSeeker()
+		requireSample(t, client, network.Topic, seeker.SampleOptions{Count: 50}, 50)
+		time.Sleep(time.Second)
+		var servedCount atomic.Int32
+		network.Intercept(func(peerIndex int, request, response []byte) []byte {
+			isBusy := peerIndex >= readnet.MemberCount && (peerIndex-readnet.MemberCount)%4 == 1
+			if isBusy && (rpc.FetchRanks.Matches(request) || rpc.ListVersions.Matches(request) || rpc.Pin.Matches(request)) {
+				return rpc.EncodeError(rpc.ErrOverloaded)
+			} else if rpc.FetchRanks.Matches(request) {
+				servedCount.Add(1)
+			}
+			return response
+		})
+		if _, err := client.Sample(t.Context(), network.Topic, seeker.SampleOptions{Count: 50}); !errors.Is(err, seeker.ErrRefused) || servedCount.Load() > 0 {
+			t.Errorf("err=%v, servedCount=%d, expected a refusal without any records", err, servedCount.Load())
+		}
+		if _, _ = client.Sample(t.Context(), network.Topic, seeker.SampleOptions{Count: 50, AllowPartial: true}); servedCount.Load() < 3 {
+			t.Errorf("servedCount=%d for a partial sample, expected the records of three stripes", servedCount.Load())
 		}
 	})
 }

@@ -18,6 +18,7 @@ var (
 	comparedStripeDepth   = flag.Int("compare.stripes", 2, "its topic has 2^compare.stripes stripes")
 	comparedListLength    = flag.Int("compare.hosts", 24, "its candidates per region, of which half are base replicas")
 	comparedRegionCount   = flag.Int("compare.regions", 2, "its number of regions")
+	comparedBudgetDivisor = flag.Int("compare.divisor", 1, "divides the bandwidth budget and the load")
 	comparesOverload      = flag.Bool("compare.overload", true, "overload its first region, and then all")
 )
 
@@ -35,6 +36,7 @@ func TestCompareStripes(t *testing.T) {
 	if providerCount == 0 {
 		t.Skip("needs -compare.providers")
 	}
+	links.BandwidthBudget /= *comparedBudgetDivisor
 	regionCount := *comparedRegionCount
 	links.RoundTrips = links.RoundTrips[:regionCount]
 	for region := range regionCount {
@@ -65,12 +67,12 @@ func TestCompareStripes(t *testing.T) {
 		time.Sleep(25 * time.Second)
 		t.Logf("heapLength=%d MB with %d replicas", measureHeap()>>20, network.CountReadyReplicas())
 
-		network.RunWorkload(readnet.Workload{SeekerCount: 200, LookupsPerSecond: repeatRate(80, 6)})
+		network.RunWorkload(readnet.Workload{SeekerCount: 200 / *comparedBudgetDivisor, LookupsPerSecond: repeatRate(80 / *comparedBudgetDivisor, 6)})
 		if !*comparesOverload {
 			return
 		}
 		clients := make([][]readnet.LinkedSeeker, regionCount)
-		capacity := lookupsPerReplica * *comparedListLength
+		capacity := lookupsPerReplica * *comparedListLength / *comparedBudgetDivisor
 		for region := range clients {
 			for index := range 2 * capacity {
 				clients[region] = append(clients[region], network.NewLinkedSeeker(region, links.DrawAccessLink(index)))
