@@ -98,7 +98,7 @@ func (a *Authority) publishNewHeaders(ctx context.Context, l *ledger.Ledger) {
 	p.publishedGeneration = latest.Generation
 	lead := time.Until(time.UnixMilli(latest.ActivatesAt))
 	a.config.Logger.Info("header published", "generation", latest.Generation, "epoch", latest.Epoch, "roster_size", latest.RosterSize,
-		"cohort_count", latest.Layout.CohortCount, "split_count", len(latest.Layout.Splits),
+		"cohort_count", latest.Layout.CohortCount, "split_count", len(latest.Layout.Splits), "max_stripe_count", latest.GetMaxStripeCount(),
 		"max_cohort_units", slices.Max(l.ListCohortLoads()), "lead", lead.Round(time.Millisecond))
 	if size := latest.GetMinCohortSize(); size < latest.Parameters.CohortSize {
 		a.config.Logger.Warn("too few reachable hosts: cohorts are smaller than cohort_size and tolerate fewer liars",

@@ -94,6 +94,14 @@ func (h *Header) FindTopicStripes(topic record.TopicID) *StripeSet {
 	return &h.TopicStripes[index]
 }
 
+// GetMaxStripeCount returns the most stripes that any topic has of its own.
+func (h *Header) GetMaxStripeCount() (stripeCount int) {
+	for _, set := range h.TopicStripes {
+		stripeCount = max(stripeCount, len(set.Lists))
+	}
+	return stripeCount
+}
+
 // ListStripes returns the stripes whose replicas serve topic: all of its own, or else the shared one that contains
 // an unsplit topic. It returns nil if h has neither.
 func (h *Header) ListStripes(topic record.TopicID) (stripes []StripeID) {

@@ -146,7 +146,8 @@ func (s *supervisor) logHeaders(ctx context.Context) {
 	for header := range observer.followHeaders(ctx) {
 		s.logger.Info("header published", "generation", header.Generation, "epoch", header.Epoch,
 			"activation_offset", s.convertTimestamp(header.ActivatesAt).Round(time.Millisecond),
-			"roster_size", header.RosterSize, "cohort_count", header.Layout.CohortCount, "split_count", len(header.Layout.Splits))
+			"roster_size", header.RosterSize, "cohort_count", header.Layout.CohortCount, "split_count", len(header.Layout.Splits),
+			"max_stripe_count", header.GetMaxStripeCount())
 	}
 }
 
