@@ -29,5 +29,6 @@ type SubmitResponse struct {
 	// AckCount is an unverified hint: the number of votes for the seat's latest proposal.
 	AckCount int
 	// Certificate, in place of a receipt, is the coordinator's latest one, or nil. It can prove that the earlier owners have stopped.
+	// In the reply of a replaced cohort to an escalation, it is the seal.
 	Certificate *snapshot.Certificate
 }

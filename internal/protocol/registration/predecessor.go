@@ -117,16 +117,22 @@ func (r *Registration) traceOwnersBefore(now int64, generation uint64) bool {
 }
 
 // recordInformedSeat forgets the recipient's cohort once a quorum of it knows that it was replaced.
-func (h *ownerHistory) recordInformedSeat(call Call) {
+// Its seal, which can be nil, proves that in one reply.
+func (h *ownerHistory) recordInformedSeat(call Call, seal *snapshot.Certificate) {
 	index := slices.IndexFunc(h.predecessors, func(p predecessor) bool { return p.id == call.owner.id })
 	if index < 0 {
 		return
 	}
 	p := h.predecessors[index]
 	p.informedSeats.Add(call.seatIndex)
-	if p.informedSeats.Count() >= p.cohort.Keys.QuorumSize() {
+	if p.informedSeats.Count() >= p.cohort.Keys.QuorumSize() || p.isSealedBy(seal) {
 		h.predecessors = slices.Delete(h.predecessors, index, index+1)
 	}
+}
+
+// isSealedBy reports whether signed, which can be nil, is a valid seal of o.
+func (o *owner) isSealedBy(signed *snapshot.Certificate) bool {
+	return signed != nil && signed.Checkpoint.IsSealed() && signed.Checkpoint.Cohort == o.id && signed.Verify(o.header, o.cohort) == nil
 }
 
 // recordReceipt forgets the cohorts before signer, which issues receipts only after they have stopped.

@@ -109,3 +109,33 @@ func TestOnlyValidCertificateOfReceiptKindSparesPredecessors(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyValidSealOfReplacedCohortEndsItsEscalation(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		generation           uint64
+		signedKind, sentKind snapshot.Kind
+		isEnded              bool
+	}{
+		"seal":         {1, snapshot.KindSeal, snapshot.KindSeal, true},
+		"late seal":    {1, snapshot.KindLateSeal, snapshot.KindLateSeal, true},
+		"state":        {1, snapshot.KindState, snapshot.KindState, false},
+		"forged":       {1, snapshot.KindState, snapshot.KindSeal, false},
+		"other cohort": {2, snapshot.KindSeal, snapshot.KindSeal, false},
+	} {
+		h := newHarness(t, 7)
+		h.requestContent(record.Content{ExpiresAt: 300_000})
+		h.directory.latest = h.directory.AddGeneration(startTime+1_000, endTime, nil, h.peers)
+		h.runUntil(startTime + 20_000)
+		isEscalatedToPredecessor := func(call sentCall) bool { return call.Request.IsEscalated && call.owner.id.Generation == 1 }
+		signed := h.signCheckpoint(snapshot.Checkpoint{Cohort: epoch.CohortID{Generation: test.generation}, Timestamp: h.now, Kind: test.signedKind})
+		signed.Checkpoint.Kind = test.sentKind
+		call := h.calls[slices.IndexFunc(h.calls, isEscalatedToPredecessor)]
+		_ = h.HandleResponse(call.Call, &message.SubmitResponse{ActiveGeneration: 2, Certificate: signed}, nil)
+		h.calls = nil
+		h.runUntil(h.now + 20_000)
+		if isCalled := slices.ContainsFunc(h.calls, isEscalatedToPredecessor); isCalled == test.isEnded {
+			t.Errorf("%s: isCalled=%t", name, isCalled)
+		}
+	}
+}

@@ -117,3 +117,20 @@ func TestRepeatedSuspensionsMakeCheckpointsIncomplete(t *testing.T) {
 		}
 	}
 }
+
+func TestReplacedSeatAnswersAnEscalationWithItsSeal(t *testing.T) {
+	h := startTestHost(t)
+	h.runFor(15_000)
+	replaced := h.View().Seats[0].Cohort
+	h.directory.AddGeneration(h.now+3_000, 2*h.now, nil, fixture.NewPeers(2)[1:])
+	h.ObserveDirectory(h.now)
+	h.runFor(6_000)
+	var seal *snapshot.Certificate
+	request := &message.SubmitRequest{IsEscalated: true, Cohort: replaced, Registration: h.directory.NewEntry(0, record.TopicID{}, h.now, 300_000).Registration()}
+	if err := h.Submit(h.now, request, func(response *message.SubmitResponse) { seal = response.Certificate }); err != nil {
+		t.Fatal(err)
+	}
+	if seal == nil || !seal.Checkpoint.IsSealed() || seal.Checkpoint.Cohort != replaced {
+		t.Fatalf("certificate=%+v, expected a seal of cohort=%s", seal, replaced)
+	}
+}

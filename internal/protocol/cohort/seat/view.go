@@ -37,6 +37,13 @@ func (v *View) GetLatest() (*snapshot.Certificate, snapshot.State) {
 	return latest.Certificate, latest.version.State
 }
 
+// FindSeal returns the latest seal, or nil.
+func (v *View) FindSeal() *snapshot.Certificate {
+	isSeal := func(c certifiedState) bool { return c.Checkpoint.IsSealed() }
+	seal, _ := v.findLatest(isSeal, isSeal)
+	return seal.Certificate
+}
+
 func (v *View) ownsLeaf(shard epoch.ShardID) bool {
 	layout := &v.scope.Header.Layout
 	return shard.Prefix.IsValid() && layout.IsLeaf(shard) && layout.FindCohort(shard) == v.scope.Index
