@@ -61,6 +61,9 @@ func (c *coordinator) awaitMembers(others requestSummary, preceding precedingRou
 	if c.runsSerialRounds() {
 		return c.awaitSerialTurn(others.state.poolState)
 	}
+	if c.yieldsToEarlyRound() {
+		return c.turn.slot + c.slotDuration()
+	}
 	if c.turn.rank == 0 && preceding.openCount == 0 && (!c.hasMissedSlot() || c.isHeartbeatSlot(c.turn.slot)) {
 		return 0
 	}
