@@ -5,7 +5,6 @@ import (
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
-	"example.com/cohortnet/internal/testing/long"
 )
 
 // measureEarlyRounds gives each coordinator a write of its own in each of slotCount slots. It returns the
@@ -31,11 +30,10 @@ func (c *cluster) measureEarlyRounds(nodes []*node, slotCount int) int {
 	return len(rounds)
 }
 
-// Every member flags an overdue write that reaches no coordinator, so no certificate has a complete vote.
+// The members without a lane flag an overdue write that reaches no coordinator. They are over a third of the seats.
 func TestFlaggedCohortWithSpareSignersStartsNoEarlyRounds(t *testing.T) {
-	long.Require(t)
 	t.Parallel()
-	c, nodes := newRunningCluster(t, 37)
+	c, nodes := newRunningCluster(t, 19)
 	c.isDelivered = func(_, _ *node, body *message.SeatMessage) bool { return body.Writes == nil }
 	submitToNodes(nodes[epoch.CoordinatorCount:], c.newEntry(0), true)
 	c.runFor(75_000)
