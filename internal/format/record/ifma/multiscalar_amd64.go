@@ -63,7 +63,7 @@ func (w *workspace) computeLaneSums() bool {
 	if !w.decompressPoints(w.points[:w.countGroups()], w.parities[:], w.powers[:]) {
 		return false
 	}
-	w.computeMultiples()
+	w.computeMultiples(w.countGroups())
 	w.sum = identity
 	for window := windowCount - 1; window >= 0; window-- {
 		w.doublePoint(&w.sum, windowBitCount)
@@ -77,14 +77,14 @@ func (w *workspace) computeLaneSums() bool {
 	return true
 }
 
-// computeMultiples overwrites w.points.
-func (w *workspace) computeMultiples() {
-	for group := range w.countGroups() {
+// computeMultiples overwrites the first groupCount elements of w.points.
+func (w *workspace) computeMultiples(groupCount int) {
+	for group := range groupCount {
 		w.multiples[group][0] = identityAddend
 		w.prepareAddend(&w.multiples[group][1], &w.points[group])
 	}
 	for multiple := 2; multiple <= maxDigit; multiple++ {
-		for group := range w.countGroups() {
+		for group := range groupCount {
 			w.addPoint(&w.points[group], &w.multiples[group][1])
 			w.prepareAddend(&w.multiples[group][multiple], &w.points[group])
 		}
