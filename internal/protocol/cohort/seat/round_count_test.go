@@ -1,10 +1,12 @@
 package seat_test
 
 import (
+	"slices"
 	"testing"
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/format/snapshot"
 )
 
 // measureEarlyRounds gives each coordinator a write of its own in each of slotCount slots. It returns the
@@ -61,4 +63,37 @@ func TestBackupsThatRunLateYieldToAnEarlyRound(t *testing.T) {
 	if roundCount == 0 || roundCount > 2*slotCount {
 		t.Errorf("roundCount=%d, expected 1 to %d", roundCount, 2*slotCount)
 	}
+}
+
+// A coordinator whose clock is 300 ms behind shares the last renewals before each slot too late for its first rank.
+func TestCoordinatorWithALateClockAddsNoRoundForRenewals(t *testing.T) {
+	t.Parallel()
+	const slotCount, renewalsPerSlot = 8, 10
+	c, nodes := newRunningCluster(t, 16)
+	providers := c.registerProviders(nodes, slotCount*renewalsPerSlot, 0)
+	c.runFor(lease / 3)
+	c.runUntil(c.now/slotDuration*slotDuration + slotDuration)
+	late := nodes[(c.now/slotDuration+slotCount+2)%epoch.CoordinatorCount] // It has rank 0 only after the measurement.
+	late.clockOffset = -300
+	lateRoundCount := 0
+	c.isDelivered = func(from, _ *node, body *message.SeatMessage) bool {
+		if from == late && body.Request != nil && body.Request.IsNotice {
+			lateRoundCount++
+		}
+		return true
+	}
+	var entries []snapshot.Entry
+	for _, p := range providers {
+		entries = append(entries, p.signEntry(c.now, lease))
+		for _, n := range []*node{late, nodes[(late.config.SeatIndex+1)%epoch.CoordinatorCount]} {
+			n.submitEntry(entries[len(entries)-1], false)
+		}
+		c.runFor(slotDuration / renewalsPerSlot)
+	}
+	if lateRoundCount > 0 {
+		t.Errorf("the late coordinator sent %d notices, expected 0", lateRoundCount)
+	}
+	c.waitUntil(3*slotDuration, "all receipts", func() bool {
+		return !slices.ContainsFunc(entries, func(entry snapshot.Entry) bool { return late.seat.View().FindReceipt(entry) == nil })
+	})
 }
