@@ -55,6 +55,9 @@ type StateBundle struct {
 // EstimatorCount is the number of first slots of a shared stripe's list whose hosts estimate the region's demand.
 const EstimatorCount = 8
 
+// ServerGroupSize divides the number of servers. A seeker takes its servers from one aligned group of as many slots.
+const ServerGroupSize = 8
+
 // The first QuietServerCount slots of a list serve for QuietLifetime after any report, however low the demand is.
 const (
 	QuietServerCount = 8

@@ -30,7 +30,7 @@ const (
 	maxRefreshRetryCount = 3
 	refreshRetryDelay    = 12 * time.Second
 	// loadCheckInterval separates two questions to loaded servers, and failedMoveDelay follows a draw of servers that were all crowded.
-	loadCheckInterval, failedMoveDelay = 10 * time.Second, 30 * time.Second
+	loadCheckInterval, failedMoveDelay = 10 * time.Second, 15 * time.Second
 )
 
 // findSharedSet returns the lists of the shared stripe that contains topic under the latest header, or nil.
@@ -149,17 +149,30 @@ func (c *Client) refreshServers(ctx context.Context, set *resolver.ReplicaSet, k
 	if serverCount == 0 { // The first reports of a region precede its servers.
 		return lacksServers && known.refreshCount < maxRefreshRetryCount-1 && (known.lookupCount > 0 || known.refreshCount > 0)
 	}
-	known.updateSlot(serverCount)
-	switch {
-	case lacksServers || known.isMoving:
-		c.drawSharedServers(ctx, set, list, &known.serverChoice)
-	case isCrowded:
-		c.leaveCrowdedServer(ctx, set, list, &known.serverChoice)
+	if known.updateSlot(serverCount); isCrowded && !known.isMoving {
+		known.slot, known.isMoving = known.drawLeafSlot(), true
 	}
+	if known.isMoving {
+		c.moveToGroup(ctx, set, list, &known.serverChoice)
+	}
+	// While its group starts, a client takes earlier servers. It still moves later, because all clients would otherwise keep those that started first.
+	if len(known.addresses) < minSharedServerCount {
+		slot := known.slot
+		if known.isMoving {
+			slot = rand.N(slot/2 + 1)
+		}
+		c.addSharedServers(ctx, set, list, &known.serverChoice, slot)
+	}
+	known.addresses = known.addresses[:min(len(known.addresses), sharedServerCount)]
 	return known.isMoving || len(known.addresses) < minSharedServerCount
 }
 
 func (s *serverChoice) hasGrown(serverCount int) bool { return 4*serverCount > 5*s.serverCount }
+
+// drawLeafSlot returns a random slot after the first third, which includes all parents of the tree.
+func (s *serverChoice) drawLeafSlot() int {
+	return s.serverCount/3 + rand.N(s.serverCount-s.serverCount/3)
+}
 
 // updateSlot keeps s.slot uniform among serverCount slots, and changes it for the fewest clients. It ignores small changes of the count.
 func (s *serverChoice) updateSlot(serverCount int) {
@@ -174,65 +187,61 @@ func (s *serverChoice) updateSlot(serverCount int) {
 	s.serverCount = serverCount
 }
 
-// drawSharedServers completes choice.addresses from the page of choice.slot, or replaces them if choice.isMoving. While that page starts,
-// a client without servers takes some of an earlier one. It still moves later, because all clients would otherwise keep the servers that started first.
-func (c *Client) drawSharedServers(ctx context.Context, set *resolver.ReplicaSet, list epoch.ListID, choice *serverChoice) {
-	kept, missingCount := choice.addresses, sharedServerCount-len(choice.addresses)
-	if choice.isMoving {
-		missingCount = sharedServerCount
+// moveToGroup replaces choice.addresses with the servers of the group of choice.slot, or of another slot if those are crowded. choice.isMoving
+// remains set while that group starts. Two waves of probes per failedMoveDelay add little to an overload of all servers.
+func (c *Client) moveToGroup(ctx context.Context, set *resolver.ReplicaSet, list epoch.ListID, choice *serverChoice) {
+	const drawCount = 2
+	for range drawCount {
+		candidates := c.listSharedCandidates(ctx, set, list, choice, choice.slot, message.ServerGroupSize)
+		if len(candidates) <= message.ServerGroupSize-minSharedServerCount && len(choice.addresses) >= minSharedServerCount { // It is the client's own group.
+			choice.slot = (choice.slot + message.ServerGroupSize) % choice.serverCount
+			candidates = c.listSharedCandidates(ctx, set, list, choice, choice.slot, message.ServerGroupSize)
+		}
+		idle, crowded := c.probeSharedServers(ctx, list, candidates)
+		switch servers := slices.Concat(idle, crowded); {
+		case len(servers) < min(minSharedServerCount, len(candidates)) && len(choice.addresses) >= minSharedServerCount:
+			return
+		case len(servers) < minSharedServerCount:
+			choice.addresses = appendDistinct(choice.addresses, servers)
+			choice.isMoving = len(servers) < len(candidates)
+			return
+		case len(idle) >= minPreferredCount:
+			choice.addresses, choice.isMoving = servers[:min(max(len(idle), minSharedServerCount+1), len(servers))], false
+			return
+		case len(choice.addresses) < minSharedServerCount:
+			choice.addresses = servers
+		}
+		choice.slot = choice.drawLeafSlot()
 	}
-	candidates := c.listSharedCandidates(ctx, set, list, choice, choice.slot)
-	drawn := slices.Concat(c.probeSharedCandidates(ctx, list, candidates, missingCount))
-	if choice.isMoving && len(drawn) >= minSharedServerCount {
-		kept = nil
-	}
-	choice.isMoving = choice.isMoving && len(drawn) < min(minSharedServerCount, len(candidates)/2)
-	choice.addresses = slices.Concat(kept, drawn)
-	if len(choice.addresses) < minSharedServerCount && choice.slot >= epoch.ListPageLength {
-		candidates = c.listSharedCandidates(ctx, set, list, choice, rand.N(choice.slot/2))
-		choice.addresses = append(choice.addresses, slices.Concat(c.probeSharedCandidates(ctx, list, candidates, sharedServerCount-len(choice.addresses)))...)
-	}
-	choice.addresses = choice.addresses[:min(len(choice.addresses), sharedServerCount)]
+	choice.isMoving, choice.checksLoadAt = false, time.Now().Add(failedMoveDelay)
 }
 
-// leaveCrowdedServer replaces choice.addresses with servers of a random page, if several of those are idle. One wave
-// of probes per failedMoveDelay adds little to an overload of all servers.
-func (c *Client) leaveCrowdedServer(ctx context.Context, set *resolver.ReplicaSet, list epoch.ListID, choice *serverChoice) {
-	slot := rand.N(choice.serverCount)
-	candidates := c.listSharedCandidates(ctx, set, list, choice, slot)
-	idle, crowded := c.probeSharedServers(ctx, list, candidates[:min(len(candidates), sharedServerCount+2)])
-	if len(idle) < minPreferredCount || len(idle)+len(crowded) < minSharedServerCount {
-		choice.checksLoadAt = time.Now().Add(failedMoveDelay)
-		return
+// addSharedServers completes choice.addresses from the page of slot, the idle servers of each wave first. A first wave without
+// any server ends that if the page has several more candidates, because it is then probably starting.
+func (c *Client) addSharedServers(ctx context.Context, set *resolver.ReplicaSet, list epoch.ListID, choice *serverChoice, slot int) {
+	candidates := c.listSharedCandidates(ctx, set, list, choice, slot, epoch.ListPageLength)
+	for candidates = candidates[:min(len(candidates), maxSharedProbeCount)]; len(candidates) > 0 && len(choice.addresses) <= minSharedServerCount; {
+		waveLength := min(sharedServerCount+1-len(choice.addresses), len(candidates))
+		idle, crowded := c.probeSharedServers(ctx, list, candidates[:waveLength])
+		choice.addresses, candidates = slices.Concat(choice.addresses, idle, crowded), candidates[waveLength:]
+		if len(choice.addresses) == 0 && len(candidates) > minSharedServerCount {
+			return
+		}
 	}
-	choice.slot, choice.addresses = slot, slices.Concat(idle, crowded)[:min(max(len(idle), minSharedServerCount), sharedServerCount)]
 }
 
-// listSharedCandidates returns the serving hosts in the page of slot that choice lacks, in random order. Those that have failed this client come last.
-func (c *Client) listSharedCandidates(ctx context.Context, set *resolver.ReplicaSet, list epoch.ListID, choice *serverChoice, slot int) []netip.AddrPort {
-	start := slot / epoch.ListPageLength * epoch.ListPageLength
-	page, _ := set.FetchCandidates(ctx, c.config.Resolver.Lists(), int(list.Region), start, min(start+epoch.ListPageLength, choice.serverCount), choice.addresses...) // A retry follows.
-	candidates := slices.DeleteFunc(resolver.SampleAddresses(page, len(page)), func(candidate netip.AddrPort) bool {
+// listSharedCandidates returns the serving hosts in the aligned range of rangeLength slots that contains slot, in random order. It
+// omits choice.addresses. Those that have failed this client come last.
+func (c *Client) listSharedCandidates(ctx context.Context, set *resolver.ReplicaSet, list epoch.ListID, choice *serverChoice, slot, rangeLength int) []netip.AddrPort {
+	start := slot / rangeLength * rangeLength
+	hosts, _ := set.FetchCandidates(ctx, c.config.Resolver.Lists(), int(list.Region), start, min(start+rangeLength, choice.serverCount), choice.addresses...) // A retry follows.
+	candidates := slices.DeleteFunc(resolver.SampleAddresses(hosts, len(hosts)), func(candidate netip.AddrPort) bool {
 		return slices.Contains(choice.addresses, candidate) || c.engine.GetPeer(candidate).IsAvoided()
 	})
 	slices.SortStableFunc(candidates, func(a, b netip.AddrPort) int {
 		return cmp.Compare(min(c.engine.GetPeer(a).FailedAt, 1), min(c.engine.GetPeer(b).FailedAt, 1))
 	})
-	return candidates[:min(len(candidates), maxSharedProbeCount)]
-}
-
-// probeSharedCandidates is probeSharedServers in waves, until it has found nearly missingCount servers. A first wave without
-// any ends it if candidates has several more, because their page is then probably starting.
-func (c *Client) probeSharedCandidates(ctx context.Context, list epoch.ListID, candidates []netip.AddrPort, missingCount int) (idle, crowded []netip.AddrPort) {
-	for foundCount := 0; len(candidates) > 0 && foundCount < missingCount-1; {
-		waveLength := min(missingCount+1-foundCount, len(candidates))
-		foundIdle, foundCrowded := c.probeSharedServers(ctx, list, candidates[:waveLength])
-		idle, crowded, candidates = append(idle, foundIdle...), append(crowded, foundCrowded...), candidates[waveLength:]
-		if foundCount = len(idle) + len(crowded); foundCount == 0 && waveLength > sharedServerCount && len(candidates) > minSharedServerCount {
-			break
-		}
-	}
-	return idle, crowded
+	return candidates
 }
 
 // queryEstimators reports lookupCount lookups to the first of estimators, and returns the number of servers, or 0. If isNeeded

@@ -35,7 +35,7 @@ type serverChoice struct {
 	// addresses were ready when the list had listRoot.
 	addresses []netip.AddrPort
 	listRoot  merkle.Hash
-	// slot is uniform among the serverCount slots that serve. The client draws its servers from the page of slot, and isMoving until it has.
+	// slot is uniform among the serverCount slots that serve. The client draws its servers from the group of slot, and isMoving until it has.
 	slot, serverCount int
 	isMoving          bool
 	// Before checksLoadAt, the client asks no server whether it should move.

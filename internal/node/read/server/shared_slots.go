@@ -27,12 +27,11 @@ const (
 	// A region has at least minSharedCount servers while its lookups of a stripe exceed minSharedRate per second. Below that it is quiet.
 	minSharedRate  = 4.0
 	minSharedCount = 16
-	// The count is a multiple of sharedCountStep, so that the last page has enough servers for a seeker.
-	sharedCountStep = 8
 	// typicalSharedSampleSize records and a pin are the 12 kB of an average lookup of a small topic.
 	typicalSharedSampleSize = 25
-	// A stripe with minSlowPopulation records has sharedReserveFactor times the servers, because the load can double while more start.
-	sharedReserveFactor = 2
+	// A stripe with minSlowPopulation records has sharedReserveFactor times the servers, and at least minReservedCount. A quarter
+	// of them only pass updates on, and the load can double before seekers have moved to further ones.
+	sharedReserveFactor, minReservedCount = 3, 24
 	// From minCrowdedUtilization, a server tells a growing share of its seekers to draw other servers, and from busyUtilization all.
 	minCrowdedUtilization = idleUtilization + 0.05
 	// A host's reports count for at most maxHostRate lookups per second, which is less than the load of one server.
@@ -109,9 +108,9 @@ func (e *sharedEstimate) addReport(reporter netip.AddrPort, weight, agreedCount 
 		}
 		observed := observation{population: typicalSharedSampleSize, bitsPerSecond: egress.BitsPerSecond, isLinkLimited: egress.IsLinkLimited}
 		if e.needsReserve.Load() {
-			rate *= sharedReserveFactor
+			return max(roundUpToGroup(observed.countReplicas(sharedReserveFactor*rate)), minReservedCount)
 		}
-		return max((observed.countReplicas(rate)+sharedCountStep-1)/sharedCountStep*sharedCountStep, minSharedCount)
+		return max(roundUpToGroup(observed.countReplicas(rate)), minSharedCount)
 	}
 	if now.Sub(e.startedAt) < estimateDelay {
 		e.serverCount = max(e.serverCount, agreedCount, countServers(minRate))
@@ -119,6 +118,16 @@ func (e *sharedEstimate) addReport(reporter netip.AddrPort, weight, agreedCount 
 		e.serverCount = min(max(e.serverCount, countServers(minRate)), countServers(maxRate))
 	}
 	return e.serverCount
+}
+
+func roundUpToGroup(slotCount int) int {
+	return (slotCount + message.ServerGroupSize - 1) / message.ServerGroupSize * message.ServerGroupSize
+}
+
+// isReservedForChildren reports whether the slot at index leaves the seekers to the others of serverCount servers. The
+// updates of recordCount records take as much of a parent's bandwidth as its share of the lookups would.
+func isReservedForChildren(index, serverCount, recordCount int) bool {
+	return recordCount >= minSlowPopulation && serverCount > minSharedCount && index < roundUpToGroup((serverCount-message.ServerGroupSize)/follower.TreeDegree)
 }
 
 // findSharedSlot returns the peer's role in list, its index and the list under the latest header. The index is -1 if it has no slot.
@@ -183,7 +192,8 @@ func (s *Service) handleProbeStripe(_ context.Context, client netip.AddrPort, pr
 	}
 	status := &message.StripeStatus{ServerCount: uint16(min(serverCount, info.Length))}
 	status.ServesRecords = replica != nil && replica.IsReady() && slot.isNeeded.Load()
-	status.IsIdle = status.ServesRecords && rand.Float64() >= (egress.Utilization-minCrowdedUtilization)/(busyUtilization-minCrowdedUtilization)
+	status.IsIdle = status.ServesRecords && !isReservedForChildren(index, serverCount, replica.CountRecords()) &&
+		rand.Float64() >= (egress.Utilization-minCrowdedUtilization)/(busyUtilization-minCrowdedUtilization)
 	if egress.IsLinkLimited {
 		status.BitsPerSecond = uint32(egress.BitsPerSecond)
 	}

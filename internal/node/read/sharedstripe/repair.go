@@ -2,6 +2,7 @@ package sharedstripe
 
 import (
 	"context"
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"time"
@@ -14,7 +15,7 @@ import (
 
 const (
 	// Up to maxWorkerCount topics are fetched at once. Downloads take at most maxDownloadCount of them, so they delay no delta.
-	maxWorkerCount, maxDownloadCount = 24, 16
+	maxWorkerCount, maxDownloadCount = 56, 48
 	// After pacedAttemptCount failures, a topic is downloaded like a seeker's, within the replica's share as a host.
 	pacedAttemptCount = 4
 	// deltaTimeout bounds an attempt that starts from recent records.
@@ -149,11 +150,11 @@ func (r *Replica) fetchTopic(ctx context.Context, id record.TopicID, topic missi
 		parents = r.listParents(lacking.source)
 	}
 	if topic.base.Len() == 0 && topic.attemptCount < pacedAttemptCount && !r.IsReady() {
-		// Most of a parent's bandwidth belongs to its seekers, so a random member follows each parent.
-		callCount := 0
+		// Servers start when the running ones are short of bandwidth, so an earlier one follows every two random members.
+		callCount, placement := 0, r.placement.Load()
 		return r.client.DownloadShard(ctx, pin, 0, func() (server netip.AddrPort) {
-			if callCount++; callCount%2 == 1 && len(parents) > 0 {
-				server = parents[(int(id[len(id)-1])+callCount/2)%len(parents)]
+			if callCount++; callCount%3 == 0 && len(parents) > 0 && placement.Index >= rootCount {
+				server = placement.Replicas[placement.Index/3+rand.N(placement.Index/2)]
 			}
 			return server
 		})
