@@ -199,7 +199,7 @@ func removeExcludedRanks(page []fetch.Selection, filter *sampling.Filter, tagRan
 
 // fetchPage returns the records of page that are available, and adds a fault to result for the others.
 func (s *Seeker) fetchPage(ctx context.Context, result *Result, page []fetch.Selection) (selections []sampling.Selection) {
-	for _, outcome := range s.fetcher.FetchRanks(ctx, result.Pin, page) {
+	for _, outcome := range s.queue.fetchRanks(ctx, result.Pin, page, s.fetcher.FetchRanks) {
 		if outcome.Err != nil {
 			result.addFault(newFault(result.Shards[outcome.Shard].Prefix, outcome.Err))
 		}

@@ -43,6 +43,7 @@ type Stats struct {
 type Seeker struct {
 	fetcher    *fetch.Client
 	signatures record.SignatureCache
+	queue      fetchQueue
 
 	completeCount, partialCount, refusedCount atomic.Uint64
 
@@ -59,7 +60,7 @@ func New(config Config) (*Seeker, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Seeker{fetcher: fetcher, followed: map[record.TopicID]*followedTopic{}}, nil
+	return &Seeker{fetcher: fetcher, queue: fetchQueue{estimateRate: config.Client.Engine().EstimateDownlinkRate}, followed: map[record.TopicID]*followedTopic{}}, nil
 }
 
 // Fetcher returns the client through which the seeker reads.
