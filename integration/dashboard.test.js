@@ -205,6 +205,21 @@ test("dashboard", async (context) => {
     }
   });
 
+  await context.test("shows an ended lease as expired, and its error on request", async () => {
+    const status = await (await fetch(`${apiURL}/v1/status`)).json();
+    const registrations = ["2001", "2999"].map((year) => {
+      return { topic: year, state: "lagging", expires_at: `${year}-01-01T00:00:00Z`, last_error: "ackCount=0" };
+    });
+    await page.route("**/v1/status", (route) => route.fulfill({ json: { ...status, registrations } }));
+    try {
+      await page.locator("#registrations").getByText("expired").waitFor();
+      assert.deepEqual(await page.locator("#registrations td:nth-child(2)").allTextContents(), ["expired", "lagging"]);
+      assert.equal(await page.getByText("ackCount=0").first().isVisible(), false);
+    } finally {
+      await page.unrouteAll({ behavior: "wait" });
+    }
+  });
+
   await context.test("shows no outage after the page was hidden", async () => {
     /** @param {boolean} isHidden */
     const setHidden = (isHidden) =>

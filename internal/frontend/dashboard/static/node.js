@@ -91,9 +91,15 @@ function createTopicLink(topic) {
 function renderRegistrations(registrations) {
   const rows = registrations.map(({ topic, state, expires_at: expiresAt, last_error: lastError }) => [
     createTopicLink(topic),
-    state,
+    state === "lagging" && expiresAt && Date.parse(expiresAt) <= Date.now() ? "expired" : state,
     expiresAt ? formatTime(expiresAt) : "",
-    lastError ?? "",
+    lastError
+      ? createElement(
+          "details",
+          createElement("summary", "The last attempt failed. Run cohortnet doctor for advice."),
+          createElement("code", lastError),
+        )
+      : "",
   ]);
   getElement("registration-view").hidden = rows.length === 0;
   renderChildren("registrations", createTable(["Topic", "State", "Lease ends", "Last error"], rows));
