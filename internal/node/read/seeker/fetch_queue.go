@@ -20,6 +20,8 @@ const (
 	// Fetches of at least minLargeLength bytes get more than maxUnconfirmedRate, in bytes per second, only once the goodput has
 	// shown it. A response that was read from a full socket buffer suggests any rate. Smaller fetches queue only on a slow link.
 	maxUnconfirmedRate, minLargeLength = 1_500_000, 32_000
+	// exemptSmallCount smaller fetches start at once, so ordinary samples wait neither for a large one nor for a wrong estimate.
+	exemptSmallCount = 32
 	// A fetch that takes holdFactor times as long as the window needs is waiting for servers, and leaves the window.
 	holdFactor = 2
 	// The queue is refused beyond what refusalFactor times the estimated rate would deliver, because the estimate is a lower bound.
@@ -40,6 +42,7 @@ type fetchQueue struct {
 	waiting []*queuedFetch
 	// heldLength is the sum of the lengths in the window, and deliveredLength that of all successful fetches.
 	heldLength, deliveredLength int
+	heldSmallCount              int
 	goodput                     float64
 	goodputAt                   time.Time
 }
@@ -122,8 +125,8 @@ func (q *fetchQueue) updateQueue(change func()) {
 		// The fetches in the window share the link, so each takes as long as all of them.
 		isLate := rate > 0 && float64(windowLength)+float64(precedingLength)/refusalFactor > rate*queued.deadline.Sub(now).Seconds()
 		switch {
-		case q.heldLength == 0, isFirst && fitsWindow && !isLate:
-			q.startFetch(queued, now, holdFactor*max(float64(windowLength)/windowRate, windowSeconds))
+		case q.heldLength == 0, queued.length < minLargeLength && q.heldSmallCount < exemptSmallCount, isFirst && fitsWindow && !isLate:
+			q.startFetch(queued, now, min(holdFactor*max(float64(windowLength)/windowRate, windowSeconds), fetch.MaxTimeout.Seconds()))
 		case isLate && (!isFirst || fitsWindow): // The first one may still be on time once the window has drained.
 			queued.decision <- errLinkOverloaded
 		default:
@@ -136,6 +139,9 @@ func (q *fetchQueue) updateQueue(change func()) {
 
 func (q *fetchQueue) startFetch(queued *queuedFetch, now time.Time, holdSeconds float64) {
 	q.heldLength += queued.length
+	if queued.length < minLargeLength {
+		q.heldSmallCount++
+	}
 	queued.startedAt, queued.initialDeliveredLength = now, q.deliveredLength
 	queued.holdTimer = time.AfterFunc(time.Duration(holdSeconds*float64(time.Second)), func() { q.updateQueue(func() { q.releaseWindow(queued) }) })
 	queued.decision <- nil
@@ -145,6 +151,9 @@ func (q *fetchQueue) releaseWindow(queued *queuedFetch) {
 	if queued.holdTimer != nil {
 		queued.holdTimer.Stop()
 		queued.holdTimer, q.heldLength = nil, q.heldLength-queued.length
+		if queued.length < minLargeLength {
+			q.heldSmallCount--
+		}
 	}
 }
 

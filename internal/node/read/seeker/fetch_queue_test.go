@@ -67,3 +67,19 @@ func TestStalledFetchLeavesTheWindow(t *testing.T) {
 		t.Errorf("outcome=%v, expected %v", outcomes[1], expected)
 	}
 }
+
+func TestSmallFetchDoesNotWaitForALargeOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue, startedAt := &fetchQueue{estimateRate: func() float64 { return testRate }}, time.Now()
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		var smallErr error
+		largeErr := queue.runFetch(ctx, 10*testFetchLength, func() bool {
+			smallErr = queue.runFetch(ctx, minLargeLength-1, func() bool { return true })
+			return true
+		})
+		if largeErr != nil || smallErr != nil || time.Since(startedAt) != 0 || queue.heldSmallCount != 0 {
+			t.Errorf("largeErr=%v, smallErr=%v after %s, heldSmallCount=%d", largeErr, smallErr, time.Since(startedAt), queue.heldSmallCount)
+		}
+	})
+}
