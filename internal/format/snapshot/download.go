@@ -43,6 +43,38 @@ func (s Shard) ComputeDownloadPage(start merkle.Key) *DeltaPage {
 	return page
 }
 
+// ComputeRecentPage is ComputeRenewalPage for a recipient that calls ExpandRecords. It has each live record whole that takes at most
+// maxWholeLength bytes, because a renewal is useless for a new provider, whose whole bucket would follow. See journal/replica-overload.md.
+func (s Shard) ComputeRecentPage(baseTimestamp int64, start merkle.Key) *DeltaPage {
+	const maxWholeLength = 2 * renewalLength
+	page, length, expandedLength := &DeltaPage{}, 0, 0
+	if s.Len() <= 2*len(Fingerprints{}) {
+		return page
+	}
+	var previous []byte
+	for _, leaf := range s.selectRecent(baseTimestamp) {
+		if leaf.Key.Compare(start) < 0 {
+			continue
+		}
+		current := leaf.Value.Record.Bytes()
+		if length >= deltaPageLength || expandedLength+len(current) > maxExpandedLength {
+			page.Next = new(leaf.Key)
+			break
+		}
+		renewal, encoded := newRenewal(leaf.Key[:minPrefixLength], leaf.Value.Record), encodeDifference(previous, current)
+		switch {
+		case leaf.Weight == 0:
+			page.Withdrawals, length = append(page.Withdrawals, renewal), length+renewalLength
+		case previous != nil && putOverhead+len(encoded) > maxWholeLength:
+			page.Renewals, length = append(page.Renewals, renewal), length+renewalLength
+		default:
+			page.Delta.Puts = append(page.Delta.Puts, Put{Registration: Registration{Record: encoded}, IsLive: true})
+			previous, length, expandedLength = current, length+putOverhead+len(encoded), expandedLength+len(current)
+		}
+	}
+	return page
+}
+
 // encodeDifference returns the runs that turn previous into current, or current if that is shorter.
 func encodeDifference(previous, current []byte) []byte {
 	countEqual := func(offset int) (count int) {

@@ -25,7 +25,7 @@ const (
 	// With the default budget, the transport admits minLargeBurstLength bytes of updates at once while lookups saturate it.
 	minLargeBurstLength = 64 << 10
 	// A parent that sends larger ones keeps parentRecordShare of its bandwidth for records, and recordBurstLength bytes at once.
-	parentRecordShare = 0.3
+	parentRecordShare = 0.15
 	recordBurstLength = 128 << 10
 	// typicalRankLength is that of a record with its proof, in bytes.
 	typicalRankLength = 450

@@ -117,3 +117,15 @@ func TestFloodOfFalseClaimsNeitherStopsActivationsNorOutnumbersRunningReplicas(t
 		t.Error("roundCount=0, expected activations")
 	}
 }
+
+// A manifest arrives seconds after its timestamp, so its age does not show how long the replicas have had to load it.
+func TestMemberCountsTheSettlingTimeFromTheArrivalOfASnapshot(t *testing.T) {
+	table := newDemandTable()
+	for _, step := range []struct{ now, latest, expected int64 }{{4000, 1000, 1000}, {5400, 1000, 1000}, {5500, 2500, 1000}, {6500, 2500, 1000}, {6700, 2500, 2500}} {
+		latest := &snapshot.IndexProof{Summary: snapshot.Summary{Shard: epoch.GetRootShard(record.TopicID{})}}
+		latest.Certificate.Checkpoint.Timestamp = step.latest
+		if actual := table.selectSettledProof(record.TopicID{}, latest, propagationDelay, time.UnixMilli(step.now), step.now); actual.Certificate.Checkpoint.Timestamp != step.expected {
+			t.Errorf("step=%+v: timestamp=%d", step, actual.Certificate.Checkpoint.Timestamp)
+		}
+	}
+}

@@ -129,6 +129,8 @@ func (s *Service) computeDelta(ctx context.Context, request *message.FetchShardD
 		response.Page = shard.ComputeDownloadPage(request.Start)
 	} else if base, err := s.findShard(request.Shard, request.BaseRoot); err == nil {
 		response.Page = shard.ComputeDeltaPage(base, request.Start)
+	} else if view := s.config.Resolver.GetActiveView(s.fetcher.Now()); view != nil && view.HasVersion4() {
+		response.Page, response.LacksBase = shard.ComputeRecentPage(request.BaseTimestamp, request.Start), true
 	} else {
 		response.Page, response.LacksBase = shard.ComputeRenewalPage(request.BaseTimestamp, request.Start), true
 	}

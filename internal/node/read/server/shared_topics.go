@@ -18,7 +18,7 @@ const sharedTreeCohortSize = 20
 func (s *Service) addSharedAssignments(assignments map[record.TopicID]*assignment, headers []*epoch.Header) {
 	for _, slot := range s.listSharedSlots() {
 		shared, serverCount := slot.placement.Load(), int(slot.serverCount.Load())
-		if shared == nil || slot.replica.Load() == nil || serverCount <= message.QuietServerCount {
+		if shared == nil || slot.replica.Load() == nil || !slot.replica.Load().IsReady() || serverCount <= message.QuietServerCount {
 			continue
 		}
 		for _, header := range headers {
