@@ -73,4 +73,5 @@ The liars withhold records and tag ranks, outlast leases, omit shards, forge and
 ## The example
 
 `examples/scheduler` measures a partial quorum against the requested size, and its workers take the longest lease. With 10 of a devnet's 25 peers stopped and 20% lying, its samples became partial and
-stayed bounded, and it finished ten jobs on them within 27 s of the stop (one run). It ends with the leases: an outage without renewals for longer than `max_lease` leaves no worker to sample.
+it kept its rate: 21 to 28 jobs in each 30 s of a 270 s outage (one run). The samples were bounded until the redraw after 150 s, and then unbounded. For about 6 s around the redraw
+they were empty, and one job retried 29 times. It ends with the leases: an outage without renewals for longer than `max_lease` leaves no worker to sample.
