@@ -3,6 +3,7 @@
 package server_test
 
 import (
+	"flag"
 	"fmt"
 	"testing"
 	"testing/synctest"
@@ -14,14 +15,20 @@ import (
 	"example.com/cohortnet/internal/testing/testnet/readnet"
 )
 
+var isLargeTopicStriped = flag.Bool("large.striped", false, "give the topics of TestSampleOfLargeTopicStaysSmall their default stripes")
+
 // sampleCost is the mean of returning seekers' samples, in both directions and with parity, probes and hedges.
 type sampleCost struct{ byteCount, datagramCount int }
 
 // startLargeTopic returns a topic of full-size cohorts whose servers are 80 ms from every seeker. At that
 // distance a seeker asks three of them for the snapshot.
 func startLargeTopic(t *testing.T, providerCount, depth int) *readnet.TopicNetwork {
+	var stripeDepth uint8
+	if *isLargeTopicStriped {
+		stripeDepth = epoch.ComputeStripeDepth(providerCount, epoch.DefaultStripeCapacity, 0)
+	}
 	network := readnet.StartTopics(t, readnet.TopicOptions{
-		ProviderCounts: []int{providerCount}, Depth: depth, PeerCount: 200, CohortCount: 4, CohortSize: 160, PoolSize: 8, MaxListLength: 8,
+		ProviderCounts: []int{providerCount}, Depth: depth, StripeDepth: stripeDepth, PeerCount: 200, CohortCount: 4, CohortSize: 160, PoolSize: 8, MaxListLength: 8,
 		IsLiar: func(int) bool { return false }, ProtocolVersion: epoch.Version4,
 		Links: &readnet.Links{RoundTrips: [][]time.Duration{{80 * time.Millisecond}}, Loss: 0.002},
 	})
@@ -32,13 +39,15 @@ func startLargeTopic(t *testing.T, providerCount, depth int) *readnet.TopicNetwo
 				readyCount++
 			}
 		}
-		return depth == 0 || readyCount >= 4
+		return depth == 0 || readyCount >= 4<<stripeDepth
 	}
-	for startedAt := time.Now(); !hasReplicas(); time.Sleep(time.Second) {
+	startedAt := time.Now()
+	for ; !hasReplicas(); time.Sleep(time.Second) {
 		if time.Since(startedAt) > time.Minute {
 			t.Fatal("the replicas have not started")
 		}
 	}
+	t.Logf("stripeCount=%d: the replicas are ready within %s", 1<<stripeDepth, 15*time.Second+time.Since(startedAt))
 	return network
 }
 
