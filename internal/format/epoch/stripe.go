@@ -16,8 +16,10 @@ const (
 	maxStripeCapacity     = 1 << 20
 	// MaxStripeDepth allows 16 stripes per StripeSet.
 	MaxStripeDepth = 4
-	// Replicas hold the wider of two layouts for StripeSplitDuration after their stripes split, and for StripeMergeDuration before they merge. Both are in milliseconds.
-	StripeSplitDuration, StripeMergeDuration = 30 * second, 4 * minute
+	// StripeSplitDuration is the time in milliseconds for which replicas keep their former prefix after their stripes split.
+	StripeSplitDuration = 30 * second
+	// StripeMergeDuration is the time in milliseconds in which they download the wider prefix before their stripes merge.
+	StripeMergeDuration = 4 * minute
 )
 
 // StripeSet divides the records of one large topic by their position, or all small topics by their ID, into
