@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/netip"
+	"slices"
 	"strconv"
 	"time"
 
@@ -72,13 +73,19 @@ func (a *Authority) listStalledCohorts(l *ledger.Ledger, now time.Time) []epoch.
 	return selectStalledCohorts(latest, a.publisher.cohorts.ListCohorts(), a.config.Genesis.Parameters.GetAbsenceTimeout(), now)
 }
 
-// selectStalledCohorts returns the cohorts of header whose index has had no certificate for as long as the presence table needs to
-// drop a lost member. A successor that was drawn in its turn meanwhile has lost members too, so it waits only for its own stall.
+// selectStalledCohorts returns the stalled cohorts of header whose lost members the presence table must have dropped by now.
 func selectStalledCohorts(header *epoch.Header, states []health.CohortState, absenceTimeout time.Duration, now time.Time) (stalled []epoch.CohortID) {
+	dropDuration, minStallDuration := (absenceTimeout + absenceTimeout/sweepsPerTimeout).Milliseconds(), (health.StallTimeout + cohortProbeInterval).Milliseconds()
 	for index, state := range states[:min(len(states), len(header.Cohorts))] {
 		info := &header.Cohorts[index]
-		hasStalled := now.Sub(time.UnixMilli(info.ActivatesAt)) >= health.StallTimeout+cohortProbeInterval
-		if hasStalled && state.IsStalled && state.AgeMilliseconds >= (absenceTimeout+absenceTimeout/sweepsPerTimeout).Milliseconds() {
+		activeDuration := now.UnixMilli() - info.ActivatesAt
+		// The stall of other dates a loss. That has stalled the cohort too, or preceded its draw from the outdated roster.
+		sharesLoss := func(other health.CohortState) bool {
+			lossAge := other.AgeMilliseconds
+			return lossAge >= dropDuration && (state.AgeMilliseconds >= dropDuration-cohortProbeInterval.Milliseconds() ||
+				activeDuration <= lossAge && lossAge-activeDuration <= dropDuration)
+		}
+		if min(activeDuration, state.AgeMilliseconds) >= minStallDuration && slices.ContainsFunc(states, sharesLoss) {
 			stalled = append(stalled, epoch.CohortID{Generation: info.Generation, Index: index})
 		}
 	}

@@ -246,6 +246,9 @@ func (c *Client) observeOffer(v verifier, topic record.TopicID, server netip.Add
 
 	best, now := held, c.Now()
 	order := c.compareOffers(proof, held.Proof, now)
+	if order > 0 && c.isMarginallyBetter(proof, held, now) {
+		order = -1
+	}
 	if order > 0 {
 		var err error
 		if best, err = v.VerifyCached(topic, proof); err != nil || proof.IsFromFuture(now) {
@@ -262,6 +265,19 @@ func (c *Client) observeOffer(v verifier, topic record.TopicID, server netip.Add
 	if search.endsWithOffer {
 		search.endWait()
 	}
+}
+
+// isMarginallyBetter reports whether proof is at most a few slots ahead of held, a fresh manifest of equal quality. A root
+// member's latest manifest has reached no replica yet, so its records would take a sweep.
+func (c *Client) isMarginallyBetter(proof *snapshot.IndexProof, held *Pin, now int64) bool {
+	const maxLag = epoch.MaxSnapshotAge - 2*epoch.ClockAllowance
+	offered, lease := proof.Summary.Manifest, c.config.Genesis.Parameters.DefaultLease
+	if len(offered) == 0 || now-held.Proof.Certificate.Checkpoint.Timestamp > maxLag {
+		return false
+	}
+	quality, heldQuality := snapshot.RateEntries(offered, now), snapshot.RateEntries(held.Shards, now)
+	return quality.UsableFraction == heldQuality.UsableFraction && quality.SettledFraction == heldQuality.SettledFraction &&
+		snapshot.ComputeRecency(offered, now, lease)-snapshot.ComputeRecency(held.Shards, now, lease) <= snapshot.RootWidth*maxLag
 }
 
 // selectHolders returns those of servers that should have every shard of r.topic.

@@ -84,3 +84,27 @@ func TestRefusalStatesTheLatestEndOfAnOutage(t *testing.T) {
 		}
 	})
 }
+
+// After a redraw, dead servers can hold up every step of a search. Only a strict lookup waits for that.
+func TestPartialLookupInAKnownStallOutlastsNoWave(t *testing.T) {
+	const serverDelay = 1500 * time.Millisecond
+	runOnNetwork(t, readnet.Options{ProviderCount: 30, Depth: 1}, func(t *testing.T, network *readnet.Network) {
+		client := network.NewSeeker()
+		network.SetCondition(readnet.Condition{IsStalled: true})
+		time.Sleep(visibilityBound)
+		_, err := client.Sample(t.Context(), network.Topic, seeker.SampleOptions{Count: 10})
+		_ = requireRefusal(t, err, seeker.ReasonStale)
+		network.Intercept(func(_ int, request, response []byte) []byte {
+			if rpc.Pin.Matches(request) {
+				time.Sleep(serverDelay)
+			}
+			return response
+		})
+		time.Sleep(visibilityBound)
+		startedAt := time.Now()
+		requireFullPartialSample(t, client, network)
+		if duration := time.Since(startedAt); duration >= serverDelay {
+			t.Errorf("duration=%v, expected less than serverDelay=%v", duration, serverDelay)
+		}
+	})
+}
