@@ -27,9 +27,15 @@ In the run with silent liars, one index had a certificate until its turn, 100 s 
 `TestServiceAfterAPermanentLoss -all-losses` runs a real ledger and one cohort of 20 in virtual time, with a 33 s absence timeout and leases of at most 2 minutes. The term ends 194 s after the loss, and the header expires after 344 s.
 `-omit-redraw` sends no votes, which leaves the timetable of the third release. Seconds after the loss, one run each:
 
-RESULTS_E2E
+| Loss | Liars | Sample with all providers: redraw; none | Receipt | Last partial result |
+|---|---|---|---|---|
+| 10, 20 and 30% | vote | no interruption | | |
+| 10% | silent | no interruption | | |
+| 40% | vote | 53 | 202 | 323 |
+| 20% | silent | 55; 173 | 202; 203 | 325; 323 |
+| 30% | silent | 52; 170 | 355; 351 | 474; 474 |
 
-A redraw cannot move receipts, because the fence refers to the planned end of the predecessor's term.
+The differences are those of the polls, which are 2 to 4.5 s apart. A redraw cannot move receipts, because the fence refers to the planned end of the predecessor's term.
 
 ## Real processes
 
@@ -59,7 +65,8 @@ All peers together used 0.5 times their healthy CPU time before the redraw, 1.2 
 **The first 30 s miss the target.** A seeker's first lookup in a stall needs an offer, the descriptor, a wave of 700 ms and the records: 0.9 s in the median. A shorter wave lets fast liars force partial results
 on slow links. Fetching during the wave would send ranks before the pin is final. An authority's statement comes 15 s too late.
 
-RESULTS_HEAL
+After a partition of 40% for 200 s, with a redraw in it, strict lookups were complete 9 to 10 s after the heal. The second draw came 52 s after it, and refused none of them.
+That run was stopped before its history was checked, and has no counterpart without a redraw. On the majority's side and the other together, the peers' CPU time was up to 1.7 times the healthy one.
 
 ## Waiting providers
 
