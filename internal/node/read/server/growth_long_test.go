@@ -24,7 +24,7 @@ func TestMeasureGrowthAndDecline(t *testing.T) {
 	options.Links.RoundTrips = [][]time.Duration{{20 * ms, 80 * ms, 140 * ms}, {80 * ms, 20 * ms, 200 * ms}, {140 * ms, 200 * ms, 20 * ms}}
 	runWithReplicas(t, options, func(t *testing.T, network *readnet.Network) {
 		peakSecond, population, depth, renewedCount := peakPopulation / *growthRate, 1, 0, 0
-		firstLookups := make([]readnet.Outcomes, (peakSecond+120)/reportSeconds)
+		firstLookups := make([]readnet.Outcomes, (peakSecond+140)/reportSeconds)
 		changePopulation := func(next int) {
 			registerRange(network, population, next-population, next, 5*time.Minute)
 			registerRange(network, next, population-next, population, 0)
