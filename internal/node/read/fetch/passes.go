@@ -156,7 +156,7 @@ func (s *pinSearch) planVerifiedPass(ctx context.Context) *request.Pass {
 	planned := s.buildPinRequest(false)
 	planned.replies = s.replies
 	// Members must repeat an offer that lacks its hashes, because any replayed manifest beats it once its tree has expired.
-	if best := s.selectOffer(ctx); best != nil && !best.hasOutdatedEntries() && best.HasHashes() && !(isWave && s.needsMajority(best)) {
+	if best := s.selectOffer(ctx); best != nil && !best.hasOutdatedEntries() && best.HasHashes() && (!isWave || !s.needsMajority(best)) {
 		planned.KnownTimestamp = best.Proof.Certificate.Checkpoint.Timestamp
 		if !isWave { // Without padding, a complete snapshot takes one more round trip than a liar's denial.
 			planned.responseLength = 0
