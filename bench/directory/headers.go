@@ -48,8 +48,8 @@ func (p *population) followHeaders(ctx context.Context) {
 			p.recordOperation("header", time.Now(), checkPunctuality(header, previous))
 		}
 		if header.Sample != nil && (previous.Sample == nil || header.Sample.Number != previous.Sample.Number) {
-			for _, running := range p.listPeers() {
-				_ = running.ApplyHeader(header) // the cache has verified it
+			for _, each := range p.listPeers() {
+				each.applySample(header)
 			}
 		}
 		previous = header

@@ -1,9 +1,9 @@
-// Command directory measures four authorities under the check-ins, probes and tickets of many peers.
+// Command directory measures authorities under the check-ins, probes and tickets of many peers.
 //
 //	go run ./bench/directory [-peer-count 1000000] [-join 7m] [-duration 15m] [-reconnect 4m] [-output DIRECTORY]
 //
 // Each authority is a process with -core-count scheduler threads. Each peer has its own keys, loopback
-// address and UDP socket and runs the real enrollment client, but serves no seat. Peers leave without
+// address and UDP socket and runs the real enrollment client while it calls, but serves no seat. Peers leave without
 // notice. To scale a run down, divide -peer-count and -sample-size by the same factor.
 // The command prints a JSON report, and leaves logs and CPU profiles in the output directory.
 package main
@@ -30,8 +30,8 @@ import (
 )
 
 const (
-	authorityCount = 4
-	// maxPeersPerProcess stays below common limits on open files.
+	defaultAuthorityCount = 4
+	// maxPeersPerProcess running peers stay below common limits on open files. The others are suspended.
 	maxPeersPerProcess = 12_500
 	// startDelay lets the authorities decide their first blocks, and settleDelay the last peers join.
 	startDelay  = 3 * time.Second
@@ -44,6 +44,7 @@ const (
 type plan struct {
 	OutputDirectory string
 	PeerCount       int
+	AuthorityCount  int
 	CoreCount       int
 	HourlyChurn     float64
 	SampleSize      int
@@ -54,7 +55,7 @@ type plan struct {
 }
 
 func (p *plan) getPeerProcessCount() int {
-	return (p.PeerCount + maxPeersPerProcess - 1) / maxPeersPerProcess
+	return (min(p.PeerCount, 4*p.SampleSize) + maxPeersPerProcess - 1) / maxPeersPerProcess
 }
 
 func (p *plan) isMeasured(at time.Time) bool { return at.After(p.Start) && at.Before(p.End) }
@@ -109,6 +110,7 @@ func parsePlan(arguments []string) (p plan, err error) {
 	flags := flag.NewFlagSet("directory", flag.ContinueOnError)
 	flags.StringVar(&p.OutputDirectory, "output", os.TempDir(), "create the run's directory in this `directory`")
 	flags.IntVar(&p.PeerCount, "peer-count", 1_000_000, "peers that are online at any time")
+	flags.IntVar(&p.AuthorityCount, "authority-count", defaultAuthorityCount, "authorities; one has the load of each of four, except for their consensus")
 	flags.IntVar(&p.CoreCount, "core-count", 4, "GOMAXPROCS of each authority")
 	flags.Float64Var(&p.HourlyChurn, "hourly-churn", 0.15, "fraction of the peers that is replaced per hour")
 	flags.IntVar(&p.SampleSize, "sample-size", epoch.DefaultRosterSampleSize, "hosts at which the roster sample aims")
@@ -120,7 +122,7 @@ func parsePlan(arguments []string) (p plan, err error) {
 	if err := flags.Parse(arguments); err != nil {
 		return p, err
 	}
-	if p.PeerCount < 1 || p.CoreCount < 1 || p.HourlyChurn <= 0 || min(*joinDuration, *reconnectDuration) < 0 || *duration < time.Second {
+	if p.PeerCount < 1 || min(p.CoreCount, p.AuthorityCount, p.SampleSize) < 1 || p.HourlyChurn <= 0 || min(*joinDuration, *reconnectDuration) < 0 || *duration < time.Second {
 		return p, errors.New("expected a -duration of at least 1s, and positive other values")
 	}
 	p.JoinStart = time.Now().Add(startDelay)
@@ -134,7 +136,7 @@ func parsePlan(arguments []string) (p plan, err error) {
 
 // prepareTasks creates a network with the default parameters, except for those that loopback addresses need.
 func prepareTasks(p plan) (tasks []*task, _ error) {
-	addresses, err := authority.FindLoopbackAddresses(authorityCount)
+	addresses, err := authority.FindLoopbackAddresses(p.AuthorityCount)
 	if err != nil {
 		return nil, err
 	}

@@ -23,7 +23,7 @@ func TestSmallRunAccountsForEveryPeer(t *testing.T) {
 	if err := errors.Join(err, json.Unmarshal(output.Bytes(), &result)); err != nil {
 		t.Fatal(err)
 	}
-	if joins := result.Operations["initial_join"]; joins.SuccessCount+joins.FailureCount != 20 || len(result.Authorities) != authorityCount {
-		t.Errorf("report=%s, expected 20 joins and %d authorities", &output, authorityCount)
+	if joins := result.Operations["initial_join"]; joins.SuccessCount+joins.FailureCount != 20 || len(result.Authorities) != defaultAuthorityCount {
+		t.Errorf("report=%s, expected 20 joins and %d authorities", &output, defaultAuthorityCount)
 	}
 }

@@ -16,7 +16,7 @@ type operationLog struct {
 // measurement is the result of one task.
 type measurement struct {
 	Authority  *authorityUsage
-	Operations map[string]*operationLog
+	Operations map[string]operationLog
 }
 
 // operationSummary has the percentiles of the successful operations.

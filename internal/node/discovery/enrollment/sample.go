@@ -31,17 +31,31 @@ type sampledSession struct {
 	missedProbeCount int
 }
 
-// getRole returns the role that the session's authority has stated, and its time between check-ins.
-func (c *Client) getRole(s *session) (message.PeerRole, time.Duration) {
+// GetRole returns the highest role that an authority has stated, and its time between check-ins.
+func (c *Client) GetRole() (role message.PeerRole, _ time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	switch parameters := &c.config.Genesis.Parameters; s.role {
+	for _, s := range c.sessions {
+		role = max(role, s.role)
+	}
+	return role, c.getInterval(role)
+}
+
+// getSessionRole is GetRole for the authority of s.
+func (c *Client) getSessionRole(s *session) (message.PeerRole, time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return s.role, c.getInterval(s.role)
+}
+
+func (c *Client) getInterval(role message.PeerRole) time.Duration {
+	switch parameters := &c.config.Genesis.Parameters; role {
 	case message.RoleIdle:
-		return s.role, parameters.GetIdleCheckInInterval()
+		return parameters.GetIdleCheckInInterval()
 	case message.RoleProvider:
-		return s.role, parameters.GetProviderCheckInInterval()
+		return parameters.GetProviderCheckInInterval()
 	default:
-		return message.RoleRosterHost, parameters.GetCheckInInterval()
+		return parameters.GetCheckInInterval()
 	}
 }
 
@@ -70,7 +84,7 @@ func (c *Client) recordRole(s *session, response *message.SampledCheckInResponse
 	defer c.mutex.Unlock()
 	s.token, s.isProbed = response.Token, s.isProbed || c.sample != nil && response.CheckIn.Reachable
 	if !isTicketRequest {
-		s.setRole(response.Role)
+		s.setRole(min(response.Role, message.RoleRosterHost))
 	}
 }
 

@@ -85,7 +85,7 @@ func (c *Client) runSession(ctx context.Context, s *session) {
 		if err == nil && !c.confirmProbe(ctx, s, response) {
 			continue
 		}
-		role, interval := c.getRole(s)
+		role, interval := c.getSessionRole(s)
 		if err == nil && response.Outcome == message.OutcomeGranted && (response.Reachable || c.config.SeatKey == nil || role != message.RoleRosterHost) {
 			backoff.Reset()
 		} else {
@@ -107,7 +107,7 @@ func (c *Client) runSession(ctx context.Context, s *session) {
 // waitForCheckIn returns after retryDelay or the interval of the session's role, when ctx ends, or when a check-in is triggered.
 func (c *Client) waitForCheckIn(ctx context.Context, s *session, retryDelay time.Duration) (isTriggered bool) {
 	for startedAt := time.Now(); ; {
-		_, interval := c.getRole(s)
+		_, interval := c.getSessionRole(s)
 		select {
 		case <-ctx.Done():
 			return false
