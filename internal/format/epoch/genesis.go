@@ -78,8 +78,9 @@ func (g *Genesis) Finalize() error {
 	if err := g.Parameters.Validate(); err != nil {
 		return err
 	}
-	if minSize := 2 * g.Parameters.CohortSize; g.RosterSampleSize != 0 && (g.RosterSampleSize < minSize || g.RosterSampleSize > MaxRosterSampleSize) {
-		return fmt.Errorf("%w: genesis roster_sample_size=%d, expected %d to %d", codec.ErrMalformed, g.RosterSampleSize, minSize, MaxRosterSampleSize)
+	if minSize := 2 * g.Parameters.CohortSize; g.RosterSampleSize != 0 && (g.RosterSampleSize < minSize || g.RosterSampleSize > MaxRosterSampleSize || g.ProtocolVersion < Version4) {
+		return fmt.Errorf("%w: genesis has roster_sample_size=%d and protocol_version=%d, expected a size of %d to %d and a version from %d",
+			codec.ErrMalformed, g.RosterSampleSize, g.ProtocolVersion, minSize, MaxRosterSampleSize, Version4)
 	}
 	if len(g.Retirements) > len(g.Replacements) {
 		return fmt.Errorf("%w: genesis has %d retirements, but %d replacements", codec.ErrMalformed, len(g.Retirements), len(g.Replacements))

@@ -25,7 +25,7 @@ func (t *Testbed) generateGenesis(authorityAddresses []netip.AddrPort, createdAt
 	if err != nil {
 		return err
 	}
-	t.Genesis.StripeCapacity = t.scenario.StripeCapacity
+	t.Genesis.StripeCapacity, t.Genesis.RosterSampleSize = t.scenario.StripeCapacity, t.scenario.RosterSampleSize
 	return t.Genesis.Finalize()
 }
 

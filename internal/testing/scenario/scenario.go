@@ -36,8 +36,9 @@ type Scenario struct {
 	// the first cohorts are drawn from the whole network instead of from the first peers to join.
 	// Admission defaults to a cheap puzzle and no caps, because the peers share few addresses.
 	Parameters epoch.Parameters `json:"parameters"`
-	// StripeCapacity is that of the genesis.
-	StripeCapacity int `json:"stripe_capacity,omitempty"`
+	// StripeCapacity and RosterSampleSize are those of the genesis.
+	StripeCapacity   int `json:"stripe_capacity,omitempty"`
+	RosterSampleSize int `json:"roster_sample_size,omitempty"`
 	// Seeker selects how lookups are routed and transported.
 	Seeker fetch.Options `json:"seeker"`
 
