@@ -15,8 +15,8 @@ const (
 	minFilledPercentage = 98
 	// A sample with 1/thresholdStepDivisor more hosts than its target loses that fraction of its threshold.
 	thresholdStepDivisor = 8
-	// maxBlockInterval, in milliseconds, is the longest time between two blocks in which hosts count as able to join.
-	maxBlockInterval = 5_000
+	// A time without blocks counts as an outage beyond 1/outageLeadDivisor of a sample's lead. A lying proposer causes shorter ones.
+	outageLeadDivisor = 4
 )
 
 // sampleState exists from protocol version 4 on, once the ledger has held as many keys as a sample has hosts.
@@ -142,7 +142,8 @@ func (l *Ledger) adoptSample(sample *epoch.RosterSample) {
 
 // postponeSampleAfterOutage extends the lead of the next sample by a time without blocks, in which no host could join.
 func (l *Ledger) postponeSampleAfterOutage(blockTime int64) {
-	if s := &l.state; s.Sample != nil && s.Sample.Next != nil && blockTime-s.Time > maxBlockInterval {
+	s := &l.state
+	if s.Sample != nil && s.Sample.Next != nil && blockTime-s.Time > l.Parameters().GetSampleLead().Milliseconds()/outageLeadDivisor {
 		s.Sample.StartsAt += blockTime - s.Time
 	}
 }

@@ -8,6 +8,9 @@ func (c *Client) SetPublicPort(port uint16) {
 		offer := *c.template.Seat // requests in flight share the previous offer
 		offer.Port = port
 		c.template.Seat = &offer
+		for _, s := range c.sessions {
+			s.probeAttemptCount = max(s.probeAttemptCount, initialAttemptCount)
+		}
 	}
 }
 

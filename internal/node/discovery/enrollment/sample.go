@@ -14,9 +14,10 @@ import (
 )
 
 const (
-	// A peer is no longer reachable after maxMissedProbeCount notices in a row have not arrived within probeNoticeTimeout.
-	probeNoticeTimeout  = 2 * time.Second
-	maxMissedProbeCount = 3
+	// A check-in is repeated if its notice does not arrive within probeNoticeTimeout. A peer counts as unreachable after
+	// reachableAttemptCount of them if it was reachable, after initialAttemptCount at its start, and else after one.
+	probeNoticeTimeout                         = 2 * time.Second
+	reachableAttemptCount, initialAttemptCount = 3, 2
 	// The hosts of a new sample join within 1/joinDelayDivisor of its lead.
 	joinDelayDivisor = 3
 )
@@ -26,9 +27,10 @@ type sampledSession struct {
 	token message.HostToken
 	role  message.PeerRole
 	// probeNonce is that of the message.ProbeNotice that the session expects, or 0.
-	probeNonce       uint64
-	isProbed         bool
-	missedProbeCount int
+	probeNonce uint64
+	isProbed   bool
+	// probeAttemptCount is the number of notices that must be lost before the session stops expecting one.
+	probeAttemptCount int
 }
 
 // GetRole returns the highest role that an authority has stated, and its time between check-ins.
@@ -82,7 +84,9 @@ func (c *Client) sendRequest(ctx context.Context, s *session, checkIn *message.C
 func (c *Client) recordRole(s *session, response *message.SampledCheckInResponse, isTicketRequest bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	s.token, s.isProbed = response.Token, s.isProbed || c.sample != nil && response.CheckIn.Reachable
+	if s.token = response.Token; c.sample != nil && response.CheckIn.Reachable {
+		s.isProbed, s.probeAttemptCount = true, reachableAttemptCount
+	}
 	if !isTicketRequest {
 		s.setRole(min(response.Role, message.RoleRosterHost))
 	}
@@ -139,6 +143,7 @@ func (c *Client) isSelected() bool {
 func (c *Client) joinRoster() {
 	for _, s := range c.sessions {
 		if !s.response.Reachable {
+			s.role = message.RoleRosterHost // for the retries, until the authority answers
 			signalChannel(s.wakeup)
 		}
 	}
@@ -162,7 +167,7 @@ func (c *Client) handleProbeNotice(_ context.Context, _ netip.AddrPort, notice *
 	defer c.mutex.Unlock()
 	for _, s := range c.sessions {
 		if notice.Nonce != 0 && notice.Nonce == s.probeNonce {
-			s.probeNonce, s.isProbed, s.missedProbeCount = 0, true, 0
+			s.probeNonce, s.isProbed, s.probeAttemptCount = 0, true, reachableAttemptCount
 			signalChannel(s.probeArrived)
 			c.updateStatus()
 		}
@@ -170,10 +175,10 @@ func (c *Client) handleProbeNotice(_ context.Context, _ netip.AddrPort, notice *
 	return &rpc.Empty{}, nil
 }
 
-// confirmProbe waits for the notice of a peer that has been reachable. It returns false if the check-in must be repeated.
+// confirmProbe waits for the notice that response implies, unless the peer is known to be unreachable. It returns false if the check-in must be repeated.
 func (c *Client) confirmProbe(ctx context.Context, s *session, response *message.CheckInResponse) bool {
 	c.mutex.Lock()
-	isExpected := s.isProbed && !response.Reachable
+	isExpected := c.sample != nil && c.template.Seat != nil && s.probeAttemptCount > 0 && !response.Reachable
 	c.mutex.Unlock()
 	if !isExpected {
 		return true
@@ -187,10 +192,10 @@ func (c *Client) confirmProbe(ctx context.Context, s *session, response *message
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if s.missedProbeCount++; s.missedProbeCount < maxMissedProbeCount {
+	if s.probeAttemptCount--; s.probeAttemptCount > 0 {
 		return false
 	}
-	s.isProbed, s.missedProbeCount = false, 0
+	s.isProbed = false
 	c.updateStatus()
 	return true
 }

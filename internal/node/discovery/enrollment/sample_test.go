@@ -115,6 +115,8 @@ func TestOnlyAReachablePeerFollowsItsSelection(t *testing.T) {
 			if isReachable := d.client.Status().Reachable; isReachable != (expectedCallCount > 0) {
 				t.Errorf("probingCount=%d: Reachable=%t", probingCount, isReachable)
 			}
+			time.Sleep(initialAttemptCount * probeNoticeTimeout)
+			d.callCount.Store(0)
 			d.publishSample(t, 2, epoch.FullThreshold)
 			d.expectCalls(t, d.genesis.Parameters.GetSampleLead()/2, expectedCallCount)
 		})
@@ -126,7 +128,7 @@ func TestPeerWhoseProbesStopIsNoLongerReachable(t *testing.T) {
 		d := startSampledClient(t, 4)
 		d.probingCount.Store(0)
 		d.client.TriggerCheckIn()
-		if d.expectCalls(t, time.Minute, maxMissedProbeCount); d.client.Status().Reachable {
+		if d.expectCalls(t, time.Minute, reachableAttemptCount); d.client.Status().Reachable {
 			t.Error("Reachable=true without probes")
 		}
 	})
@@ -151,6 +153,16 @@ func TestTokensOutlastARestart(t *testing.T) {
 			if count := startSampledClient(t, 4, stored[:length]...).tokenCount.Load(); count != expected {
 				t.Errorf("length=%d of %d: tokenCount=%d, expected %d", length, len(stored), count, expected)
 			}
+		}
+	})
+}
+
+func TestLostFirstProbeIsRepeated(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := startSampledClient(t, 0)
+		d.probingCount.Store(4)
+		if d.expectCalls(t, time.Minute, 1); !d.client.Status().Reachable {
+			t.Error("Reachable=false after the second probe")
 		}
 	})
 }

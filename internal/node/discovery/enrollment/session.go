@@ -47,7 +47,7 @@ type session struct {
 func newSession(authority epoch.Authority) *session {
 	return &session{
 		authority: authority, wakeup: make(chan struct{}, 1), roleChanged: make(chan struct{}, 1), probeArrived: make(chan struct{}, 1),
-		sampledSession: sampledSession{role: message.RoleRosterHost},
+		sampledSession: sampledSession{role: message.RoleRosterHost, probeAttemptCount: initialAttemptCount},
 	}
 }
 
