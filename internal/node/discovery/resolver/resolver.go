@@ -95,11 +95,13 @@ type Resolver struct {
 
 	seated, hasSeenConflict atomic.Bool
 	// saveLock is held while files are synced. A goroutine that waited for a mutex would stop virtual time, and with it a slow disk.
-	saveLock        chan struct{}
-	isDirty         atomic.Bool               // the cache differs from its files
-	conflicts       chan [2]*epoch.HeaderView // for reportConflicts
-	requestedTopics chan record.TopicID       // root cohorts that Run fetches for other peers
-	wakeup          chan struct{}             // tells Run of the first header and of a changed seated flag
+	saveLock chan struct{}
+	isDirty  atomic.Bool // the cache differs from its files
+	// savedSampleNumber is that of the latest roster sample for which saveCacheIfDue has saved.
+	savedSampleNumber atomic.Uint32
+	conflicts         chan [2]*epoch.HeaderView // for reportConflicts
+	requestedTopics   chan record.TopicID       // root cohorts that Run fetches for other peers
+	wakeup            chan struct{}             // tells Run of the first header and of a changed seated flag
 }
 
 // New returns a resolver with the verifiable contents of config.Directory. It

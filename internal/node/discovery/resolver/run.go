@@ -80,7 +80,7 @@ func (r *Resolver) Run(ctx context.Context) {
 // PollHeaders asks one peer for newer headers. It also saves the cache: polls are spread over
 // time, whereas all peers would write at once if a new header triggered it.
 func (r *Resolver) PollHeaders(ctx context.Context) {
-	defer r.SaveCache()
+	defer r.saveCacheIfDue()
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	if err := r.refreshHeaders(ctx, request.Policy{HedgeDelay: backgroundHedgeDelay}); err != nil {

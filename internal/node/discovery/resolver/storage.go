@@ -49,8 +49,18 @@ func (r *Resolver) keepStored(ctx context.Context) {
 		}
 	}
 	for backoff := (request.Backoff{Initial: minRefreshInterval, Max: idlePollInterval}); backoff.Wait(ctx) == nil; {
-		r.SaveCache()
+		r.saveCacheIfDue()
 	}
+}
+
+// saveCacheIfDue is the periodic SaveCache. In a network with a roster sample, a peer without a role saves once
+// per sample: the writes would otherwise be a third of its CPU time, and it saves again when it closes.
+func (r *Resolver) saveCacheIfDue() {
+	if header := r.GetLatestHeader(); header != nil && header.Sample != nil && !r.seated.Load() &&
+		r.savedSampleNumber.Swap(header.Sample.Number) == header.Sample.Number {
+		return
+	}
+	r.SaveCache()
 }
 
 // SaveCache writes a changed cache to the configured directory. A failure is only
