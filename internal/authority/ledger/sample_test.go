@@ -89,7 +89,9 @@ func TestHostThatAppearsAfterTheSeedJoinsNoSample(t *testing.T) {
 		}
 	}
 	second := c.commitUntilNextSample()
-	inBoth := findSeatClaim(1000, func(claim *Claim) bool { return c.isSelected(&c.state.Sample.Active, claim) && c.isSelected(&second, claim) })
+	inBoth := findSeatClaim(1000, func(claim *Claim) bool {
+		return c.isSelected(&c.state.Sample.Active, claim) && c.isSelected(&second, claim)
+	})
 	expectEqual(t, "seen between two seeds that select it", c.EvaluateSeatOffer(&inBoth, first.FrozenAt), SeatDeferred)
 }
 
