@@ -77,7 +77,9 @@ func TestHostThatAppearsAfterTheSeedJoinsNoSample(t *testing.T) {
 	t.Parallel()
 	c := newSampledChain(t, nil)
 	first := c.commitUntilNextSample()
-	selected := findSeatClaim(1000, func(claim *Claim) bool { return c.isSelected(&first, claim) })
+	lowered := first // The threshold falls if the sample happens to be large.
+	lowered.Threshold /= 8
+	selected := findSeatClaim(1000, func(claim *Claim) bool { return c.isSelected(&lowered, claim) })
 	omitted := findSeatClaim(1000, func(claim *Claim) bool { return !c.isSelected(&first, claim) })
 	for _, phase := range []string{"drawn", "active"} {
 		expectEqual(t, phase+": seen before", c.EvaluateSeatOffer(&selected, first.FrozenAt-1), SeatAccepted)
@@ -99,6 +101,7 @@ func TestSlotHasOneSeatOffer(t *testing.T) {
 	t.Parallel()
 	c := newSampledChain(t, nil)
 	sample := c.commitUntilSampleStarts()
+	sample.Threshold /= 8
 	claim := findSeatClaim(1000, func(claim *Claim) bool { return c.isSelected(&sample, claim) })
 	c.commitUnanimously(Batch{Claims: []Claim{claim}})
 	expectEqual(t, "the first key, without a token", c.EvaluateSeatOffer(&claim, c.now), SeatAccepted)
