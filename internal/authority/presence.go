@@ -56,6 +56,8 @@ type presenceTable struct {
 	sampleQueue          chan *presence
 	absenceTimeout       time.Duration
 	addressChangeLimiter *limit.Keyed[record.PublicKey]
+	// noticeCalls end when the endpoint of probeClient closes.
+	noticeCalls errgroup.Group
 
 	mutex        sync.Mutex
 	peers        map[record.PublicKey]*presence
@@ -64,7 +66,7 @@ type presenceTable struct {
 }
 
 func newPresenceTable(genesis *epoch.Genesis, probeClient *rpc.Client) *presenceTable {
-	return &presenceTable{
+	t := &presenceTable{
 		genesis:              genesis,
 		probeClient:          probeClient,
 		probeQueue:           make(chan *presence, maxQueuedProbeCount),
@@ -74,6 +76,8 @@ func newPresenceTable(genesis *epoch.Genesis, probeClient *rpc.Client) *presence
 		peers:                make(map[record.PublicKey]*presence),
 		outdatedKeys:         make(map[record.PublicKey]bool),
 	}
+	t.noticeCalls.SetLimit(maxConcurrentProbeCount)
+	return t
 }
 
 // recordCheckIn notes that key offers a seat at address. committedVote is the authority's vote in the ledger.
@@ -112,10 +116,21 @@ func (t *presenceTable) recordCheckIn(key record.PublicKey, address, committedVo
 	}
 }
 
-// sendProbeNotice lets the peer at address find out whether it is reachable. It keeps no state.
+// sendProbeNotice lets the peer at address find out whether it is reachable. A busy peer drops a single datagram from
+// an unknown address, so this is a call. While too many wait for unreachable peers, it is a single datagram.
 func (t *presenceTable) sendProbeNotice(address netip.AddrPort, nonce uint64) {
-	if t.genesis.Parameters.IsDialable(address) {
-		rpc.NotifyProbe.Send(t.probeClient, &message.ProbeNotice{Nonce: nonce}, address)
+	if !t.genesis.Parameters.IsDialable(address) {
+		return
+	}
+	notice := &message.ProbeNotice{Nonce: nonce}
+	isStarted := t.noticeCalls.TryGo(func() error {
+		ctx, cancel := withProbeOptions(context.Background())
+		defer cancel()
+		_, _ = rpc.NotifyProbe.Call(ctx, t.probeClient, address, notice) // Only the peer needs the outcome.
+		return nil
+	})
+	if !isStarted {
+		rpc.NotifyProbe.Send(t.probeClient, notice, address)
 	}
 }
 

@@ -41,7 +41,7 @@ type SampledCheckInResponse struct {
 	Role    PeerRole
 }
 
-// ProbeNotice shows a peer that it accepts datagrams from an address that it has not contacted. It has no response.
+// ProbeNotice shows a peer that it accepts datagrams from an address that it has not contacted.
 type ProbeNotice struct {
 	_     struct{} `cbor:",toarray"`
 	Nonce uint64
