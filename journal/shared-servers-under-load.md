@@ -34,6 +34,8 @@ The first cause fits the machines' 8%, but no run on machines has confirmed it.
 
 We did not run the four parts of the second row alone. The split topic's own p50 fell from 184 to 101 ms.
 
+**500 real peers** in five regions, with 10 topics, 150 lookups/s and 20% liars, had a p99 of 182 ms before and 153 ms after, one run each on shared cores. The slowest 1% waited 38 ms for their fetch instead of 92.
+
 **A step to six times the load** (250 to 1,500 lookups/s for 20 s, 10,000 records) refused 1 of 29,995 lookups, at a p99 of 1.7 s. The next 20 s had 158 ms.
 
 **The cost** is the reserve: about 2,000 servers for the target's 10,000 lookups/s instead of 740 (calculated). With their updates and downloads, peers sent 47 to 59 kB per lookup during the ramp instead of 36 to 44.

@@ -23,12 +23,18 @@ then, partly by a compiler, so that is no result. No shard merged, because the t
 **`growth-full` in virtual time** (`TestMeasureGrowthAndDecline`) has all 30,000 records, 1/32 of the peers and lookups, and scripted cohorts. All 37,200 lookups of the first 400 s were complete: through both splits,
 a rotation, the withdrawal of four fifths, and a merge to four shards.
 
-Two cases fail, and are not fixed:
+**Growth by 750 providers per second** under the same load (`-growth.rate 750`) splits twice within 13 s. It first collapsed for 45 s, with replicas that stayed over a minute old. Once members sent recent records whole after a split,
+and only loaded shared servers followed split topics, 1 of the 13,020 lookups of its first 140 s was refused.
 
-- **The merge to one shard refused 5 of the next 360 first lookups,** and no returning one. The five members were saturated, and the topic's new replicas did not finish their downloads. A topic that had always had 1,000 records merged without a refusal.
-  We guessed that the retired replicas release their seekers too early, because they have no successors to refer to. Keeping those seekers raised the worst p99 of that second case from 232 to 576 ms, so we dropped it.
-- **Growth by 750 providers per second under the same load collapses for 45 s** (`-growth.rate 750`). Most replicas stop advancing after the second split, and half were still 67 s old when we ended the run. Tickets admit only 166 per second
-  and cohort, so a real topic reaches that rate only with 16 shards. The target registers before its lookups start.
+**Manifests** of 64, 130 and 256 shards were never stale in 2,080 slots each, through handovers and with 20% silent liars (`TestLargeManifestsAreRarelyStale`). That model has no splits.
+
+### Not fixed: a busy topic's merge to one shard
+
+It ends both runs. In the first, 5 of 360 first lookups were refused in the remaining 20 s. The second lasted 20 s longer, **and in those 24% of the returning and 55% of the first lookups were refused.** The five members were saturated, and the topic's
+new replicas did not become ready. It takes the equivalent of 3,000 lookups/s on a topic that has shrunk to 1,000 providers. These runs have no shared servers, which would take that load in a real network.
+
+A topic that had always had 1,000 records merged without a refusal. It had 18 replicas instead of 71, so the retiring replicas may be what saturates the members. We first guessed that they release their seekers too early, because they have
+no successors to refer to. Keeping those seekers raised the worst p99 of the smaller case from 232 to 576 ms, so we dropped that without trying it on the larger one.
 
 ## The largest state
 
