@@ -1,5 +1,7 @@
 # Congestion: a backlog of writes kept a cohort down
 
+[hold.md](hold.md) continues this entry with later figures.
+
 ## Problem
 
 A provider whose write is late calls all 160 members, every 12 s. Where many seats share a core, those calls took the CPU time that the rounds
