@@ -3,7 +3,6 @@ package ledger
 import (
 	"cmp"
 	"maps"
-	"net/netip"
 	"slices"
 
 	"example.com/cohortnet/internal/authority/regions"
@@ -26,7 +25,7 @@ const (
 type listState struct {
 	// Addresses holds the lists of the draft and the two latest headers, by root.
 	Addresses map[merkle.Hash]epoch.AddressList
-	// Step is the replicas.Draw.Step of the latest draw, and DrawnAt and RosterSize are its time and its number of hosts.
+	// Step is the replicas.Draw.Step of the latest draw, and DrawnAt and RosterSize are its time and its number of candidates.
 	Step       uint64
 	DrawnAt    int64
 	RosterSize int
@@ -68,14 +67,15 @@ func (l *Ledger) lacksLists(layout *epoch.Layout) bool {
 
 // hasUnlistedHosts reports whether too many hosts have joined or moved for the lists to last until the epoch ends.
 func (l *Ledger) hasUnlistedHosts() bool {
-	s, size := &l.state, l.RosterSize()
-	return s.Lists != nil && s.Time >= s.Lists.DrawnAt+minListInterval &&
-		(100*size >= (100+growthPercentage)*s.Lists.RosterSize || 100*s.Measurements.countAgreedChanges(s.Authorities) >= changePercentage*size)
+	s, size := &l.state, l.countCandidates()
+	// The hosts of each new sample bring new round trips, although none has moved.
+	hasMovedHosts := !l.hasPartialSample() && 100*s.Measurements.countAgreedChanges(s.Authorities) >= changePercentage*size
+	return s.Lists != nil && s.Time >= s.Lists.DrawnAt+minListInterval && (100*size >= (100+growthPercentage)*s.Lists.RosterSize || hasMovedHosts)
 }
 
 // hasLostHosts reports whether too many hosts have left for the lists to last until the epoch ends.
 func (l *Ledger) hasLostHosts() bool {
-	return l.state.Lists != nil && 100*l.RosterSize() <= (100-lossPercentage)*l.state.Lists.RosterSize
+	return l.state.Lists != nil && 100*l.countCandidates() <= (100-lossPercentage)*l.state.Lists.RosterSize
 }
 
 // needsListHeader reports whether a header with layout that draws no seats must get a seed for its lists.
@@ -89,18 +89,24 @@ func (l *Ledger) needsListHeader(latest *epoch.Header, layout *epoch.Layout, has
 	return (l.lacksLists(layout) || l.hasUnlistedHosts() || l.hasOutdatedStripes(layout)) && len(l.getRotation(latest).listDueCohorts(latest, l.state.Time+minListInterval)) == 0
 }
 
-// planLists returns the inputs of the lists that shuffle draws, or nil if they remain. shuffle must have its roster.
+// planLists returns the inputs of the lists that shuffle draws, or nil if they remain. shuffle must have its roster and its candidates.
 func (l *Ledger) planLists(shuffle *pendingShuffle) *pendingLists {
 	s := &l.state
 	hasMerge := slices.ContainsFunc(l.getPreviousHeader().TopicStripes, func(set epoch.StripeSet) bool {
 		return !shuffle.Layout.IsSplit(epoch.GetRootShard(set.Topic))
 	})
 	isDue := slices.Contains(shuffle.Indexes, 0) || hasMerge || l.lacksLists(&shuffle.Layout) || l.hasUnlistedHosts() || l.hasLostHosts() || l.hasOutdatedStripes(&shuffle.Layout)
-	if !isDue || !l.usesLists() || len(shuffle.Roster) == 0 {
+	if !isDue || !l.usesLists() || len(shuffle.getCandidates()) == 0 {
 		return nil
 	}
 	hosts := s.Measurements.takeRoundTrips(shuffle.Roster)
-	centers := regions.Update(cmp.Or(s.Lists, &listState{}).Regions, hosts, len(s.Authorities))
+	candidates := make([]epoch.RoundTrips, 0, len(shuffle.getCandidates()))
+	for index, isCandidate := range shuffle.iterateRoster() {
+		if isCandidate {
+			candidates = append(candidates, hosts[index])
+		}
+	}
+	centers := regions.Update(cmp.Or(s.Lists, &listState{}).Regions, candidates, len(s.Authorities))
 	return &pendingLists{Regions: centers, HostRegions: regions.Assign(centers, hosts), Stripes: l.planStripes(&shuffle.Layout)}
 }
 
@@ -113,20 +119,24 @@ func (l *Ledger) drawLists(header *epoch.Header, shuffle *pendingShuffle) {
 	if plan == nil {
 		return
 	}
+	candidateCount := len(shuffle.getCandidates())
 	if s.Lists == nil {
-		s.Lists = &listState{Addresses: make(map[merkle.Hash]epoch.AddressList), GrownRosterSize: len(shuffle.Roster)}
+		s.Lists = &listState{Addresses: make(map[merkle.Hash]epoch.AddressList), GrownRosterSize: candidateCount}
 	}
 	previousStep := s.Lists.Step
-	s.Lists.advanceStep(header.Epoch-l.getPreviousHeader().Epoch, len(shuffle.Roster))
-	s.Lists.DrawnAt, s.Lists.RosterSize, s.Lists.Regions = s.Time, len(shuffle.Roster), plan.Regions
+	s.Lists.advanceStep(header.Epoch-l.getPreviousHeader().Epoch, candidateCount)
+	s.Lists.DrawnAt, s.Lists.RosterSize, s.Lists.Regions = s.Time, candidateCount, plan.Regions
 
-	hostsByRegion, infos := make([][]netip.AddrPort, len(plan.Regions)), make(map[epoch.ListID]epoch.ListInfo)
-	for i, region := range plan.HostRegions {
-		hostsByRegion[region] = append(hostsByRegion[region], shuffle.Roster[i].Address)
+	draws, infos := make([]replicas.Draw, len(plan.Regions)), make(map[epoch.ListID]epoch.ListInfo)
+	for index, isCandidate := range shuffle.iterateRoster() {
+		if draw := &draws[plan.HostRegions[index]]; isCandidate {
+			draw.Hosts = append(draw.Hosts, shuffle.Roster[index].Address)
+		} else {
+			draw.OtherHosts = append(draw.OtherHosts, shuffle.Roster[index].Address)
+		}
 	}
-	for region, hosts := range hostsByRegion {
-		seed := codec.ComputeDigest("cohortnet/region-seed/1", header.Seed, region)
-		draw := replicas.Draw{Hosts: hosts, Seed: seed, PreviousStep: previousStep, Step: s.Lists.Step}
+	for region, draw := range draws {
+		draw.Seed, draw.PreviousStep, draw.Step = codec.ComputeDigest("cohortnet/region-seed/1", header.Seed, region), previousStep, s.Lists.Step
 		var previous []epoch.AddressList
 		for _, planned := range plan.Stripes {
 			previous, draw.Depths = append(previous, l.getInheritedAddresses(header, planned, uint8(region))), append(draw.Depths, planned.Depth)

@@ -25,6 +25,17 @@ func (index *slotIndex) countSelected(sample *epoch.RosterSample) (slotCount int
 	return slotCount
 }
 
+// hasPartialSample reports whether only a part of the roster can be drawn.
+func (l *Ledger) hasPartialSample() bool { return l.IsSampled() && !l.state.Sample.Active.IsFull() }
+
+// countCandidates returns the number of hosts that can be drawn. Unlike RosterSize, it does not rise while the next sample joins.
+func (l *Ledger) countCandidates() int {
+	if l.hasPartialSample() {
+		return l.slots.activeCount
+	}
+	return l.RosterSize()
+}
+
 func (l *Ledger) recountSlots() {
 	l.slots = slotIndex{}
 	if l.state.Sample == nil {

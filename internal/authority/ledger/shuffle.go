@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"iter"
 	"net/netip"
 	"slices"
 
@@ -26,12 +27,28 @@ type pendingShuffle struct {
 	rules.SeedRound
 }
 
-// getCandidates returns the hosts among which the seats are drawn.
+// getCandidates returns the hosts among which the seats and the vacant slots of the lists are drawn.
 func (s *pendingShuffle) getCandidates() epoch.MemberList {
 	if s.Sample != nil && s.Sample.HasCandidates {
 		return s.Sample.Candidates
 	}
 	return s.Roster
+}
+
+// iterateRoster yields each index of s.Roster, and whether that host is among getCandidates. Both are in key order.
+func (s *pendingShuffle) iterateRoster() iter.Seq2[int, bool] {
+	return func(yield func(int, bool) bool) {
+		candidates := s.getCandidates()
+		for index := range s.Roster {
+			isCandidate := len(candidates) > 0 && candidates[0].IdentityKey == s.Roster[index].IdentityKey
+			if isCandidate {
+				candidates = candidates[1:]
+			}
+			if !yield(index, isCandidate) {
+				return
+			}
+		}
+	}
 }
 
 // getHostCount returns the RosterSize of the header that s draws.
@@ -47,7 +64,8 @@ func (l *Ledger) hasSeedKeys() bool { return l.state.SeedKeys.IsComplete(l.state
 // freezeRoster completes shuffle with the current roster and asks the authorities for its seed.
 func (l *Ledger) freezeRoster(shuffle *pendingShuffle) {
 	shuffle.Roster = l.buildRoster()
-	shuffle.Lists, shuffle.Sample = l.planLists(shuffle), l.freezeSample()
+	shuffle.Sample = l.freezeSample()
+	shuffle.Lists = l.planLists(shuffle)
 	network, generation := l.genesis.NetworkID(), l.getNextGeneration()
 	shuffle.SeedRound = l.state.SeedKeys.NewRound(codec.ComputeDigest("cohortnet/shuffle/2", network[:], generation, rules.HashRoster(shuffle.Roster)))
 	l.state.Shuffle = shuffle

@@ -68,7 +68,7 @@ func (l *Ledger) planTopicStripes(layout *epoch.Layout, topic record.TopicID, cu
 	}
 	depth := epoch.ComputeStripeDepth(l.countProviders(topic), cmp.Or(l.genesis.StripeCapacity, epoch.DefaultStripeCapacity), next.Depth)
 	if depth > next.Depth {
-		maxStripeCount := max(min(len(layout.ListLeaves(topic)), l.RosterSize()/minHostsPerStripe), 1)
+		maxStripeCount := max(min(len(layout.ListLeaves(topic)), l.countCandidates()/minHostsPerStripe), 1)
 		depth = max(min(depth, uint8(bits.Len(uint(maxStripeCount))-1)), next.Depth)
 	}
 	switch age := l.state.Time - cmp.Or(l.state.Lists, &listState{}).StripesChangedAt[topic]; {

@@ -91,8 +91,8 @@ func (l *Ledger) getReservedUnitCount() int {
 // getMaxCohortCount returns the number of cohorts that the roster can fill.
 func (l *Ledger) getMaxCohortCount() int {
 	parameters := l.Parameters()
-	count := min(max(maxSeatsPerHost*l.RosterSize()/parameters.CohortSize, parameters.CohortCount), epoch.MaxCohortCount)
-	for count > parameters.CohortCount && count*l.getCohortSize(count) > maxSeatsPerHost*l.RosterSize() {
+	count := min(max(maxSeatsPerHost*l.countCandidates()/parameters.CohortSize, parameters.CohortCount), epoch.MaxCohortCount)
+	for count > parameters.CohortCount && count*l.getCohortSize(count) > maxSeatsPerHost*l.countCandidates() {
 		count--
 	}
 	return count

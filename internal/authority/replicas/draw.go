@@ -22,7 +22,9 @@ const (
 type Draw struct {
 	// Hosts holds the addresses of the region, one per host, in an order that was fixed before Seed.
 	Hosts []netip.AddrPort
-	Seed  [32]byte
+	// OtherHosts keep their slots until their terms end, but get no vacant one, and do not count for the lengths.
+	OtherHosts []netip.AddrPort
+	Seed       [32]byte
 	// The terms of the steps after PreviousStep and up to Step end.
 	PreviousStep, Step uint64
 	// Depths is nil or has an element for each list, which then interleaves 2^depth stripes. A host serves only one of those.
@@ -74,7 +76,7 @@ func (d *Draw) UpdateLists(previous []epoch.AddressList) []epoch.AddressList {
 			isPresent[address] = false
 		}
 	}
-	for _, address := range d.Hosts {
+	for _, address := range slices.Concat(d.Hosts, d.OtherHosts) {
 		if _, isListed := isPresent[address]; isListed {
 			isPresent[address] = true
 		}
