@@ -61,3 +61,38 @@ func TestMalformedOrExcessiveRunsAreRejected(t *testing.T) {
 		}
 	}
 }
+
+func TestRecentPagesNeedNoRepairForNewProviders(t *testing.T) {
+	const oldCount, newCount, baseTimestamp = 600, 700, 100_000
+	parameters := epoch.DefaultParameters()
+	applyRecords := func(shard snapshot.Shard, first, count int, issuedAt int64, payloadLength int) snapshot.Shard {
+		var delta snapshot.ShardDelta
+		for index := first; index < first+count; index++ {
+			key := fixture.DeriveKey("provider", index)
+			signed, err := record.Sign(key, record.Content{IssuedAt: issuedAt, ExpiresAt: issuedAt + 300_000, Payload: bytes.Repeat([]byte{byte(index)}, payloadLength)})
+			if err != nil {
+				t.Fatal(err)
+			}
+			delta.Puts = append(delta.Puts, snapshot.Put{Registration: snapshot.Registration{Record: signed.Bytes()}, IsLive: true})
+		}
+		shard, _ = shard.ApplyDelta(&parameters, delta)
+		return shard
+	}
+	// The renewals of long records stay short only if those are not sent whole.
+	for name, test := range map[string]struct{ first, count, payloadLength int }{"new": {oldCount, newCount, 0}, "long renewals": {0, oldCount, record.MaxPayloadLength}} {
+		base := applyRecords(snapshot.Shard{}, 0, oldCount, 1, test.payloadLength)
+		shard := applyRecords(base, test.first, test.count, baseTimestamp, test.payloadLength)
+		var pages []*snapshot.DeltaPage
+		length := 0
+		for next := new(merkle.Key); next != nil; next = pages[len(pages)-1].Next {
+			page := shard.ComputeRecentPage(baseTimestamp, *next)
+			if pages, length = append(pages, page), length+page.ComputeLength(); page.IsOversized() || page.ExpandRecords() != nil {
+				t.Fatalf("%s: page %d is oversized or invalid", name, len(pages))
+			}
+		}
+		result, err := base.ApplyDelta(&parameters, base.JoinPages(pages))
+		if err != nil || result.Root() != shard.Root() || length > 130*test.count {
+			t.Errorf("%s: length=%d, error=%v; expected the same root from at most 130 bytes per change", name, length, err)
+		}
+	}
+}

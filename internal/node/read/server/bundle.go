@@ -122,6 +122,6 @@ func (s *Service) reserveBurstForChildren(ctx context.Context, rankCount int) er
 
 var (
 	errNotFollowed = fmt.Errorf("%w: the topic is not followed", rpc.ErrUnavailable)
-	errSlotUsed = fmt.Errorf("%w: the children's share of this slot is in use", rpc.ErrOverloaded)
+	errSlotUsed    = fmt.Errorf("%w: the children's share of this slot is in use", rpc.ErrOverloaded)
 	errDisplaced   = fmt.Errorf("%w: a later request of the same host waits for the bundle", rpc.ErrOverloaded)
 )

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/format/merkle"
+	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/node/read/follower"
@@ -28,6 +30,8 @@ func TestCatchUpWithoutCommonBaseCostsLittleMoreThanItsRenewals(t *testing.T) {
 			}
 			if byteCount.Add(int64(len(response))); peerIndex%2 == 0 && decoded.Page != nil && len(decoded.Page.Renewals) > 0 {
 				decoded.Page.Renewals[0].IssuedAt++
+			} else if peerIndex%2 == 0 {
+				omitRecentRecord(decoded)
 			}
 			return rpc.FetchShardDelta.EncodeResponse(decoded)
 		})
@@ -50,6 +54,13 @@ func TestCatchUpWithoutCommonBaseCostsLittleMoreThanItsRenewals(t *testing.T) {
 	})
 }
 
+// omitRecentRecord makes the recipient of a page without a common base need fingerprints.
+func omitRecentRecord(response *message.FetchShardDeltaResponse) {
+	if response.LacksBase && len(response.Page.Delta.Puts) > 0 {
+		response.Page.Delta.Puts = response.Page.Delta.Puts[:len(response.Page.Delta.Puts)-1]
+	}
+}
+
 func TestRefusedFingerprintsRarelyRepeatRenewals(t *testing.T) {
 	const providerCount, shardCount, maxAttemptCount = 2400, 4, 8
 	runWithReplicas(t, readnet.Options{ProviderCount: providerCount, Depth: 1}, func(t *testing.T, network *readnet.Network) {
@@ -57,8 +68,12 @@ func TestRefusedFingerprintsRarelyRepeatRenewals(t *testing.T) {
 		network.Intercept(func(_ int, request, response []byte) []byte {
 			if decoded, err := rpc.FetchShardDelta.DecodeRequest(request); err == nil && decoded.Fingerprints != nil {
 				return rpc.EncodeError(rpc.ErrOverloaded)
-			} else if err == nil {
+			} else if err == nil && decoded.Start == (merkle.Key{}) {
 				pageCount.Add(1)
+				if page, err := rpc.FetchShardDelta.DecodeResponse(response); err == nil {
+					omitRecentRecord(page)
+					return rpc.FetchShardDelta.EncodeResponse(page)
+				}
 			}
 			return response
 		})
