@@ -191,7 +191,7 @@ func (l *Ledger) startBarrier() {
 	if latest := l.GetLatestHeader(); latest != nil {
 		layout, minRosterSize = latest.Layout, 1
 	}
-	if l.state.Time+seedAllowance+signingAllowance+urgentLead >= l.GetRestartTime() && l.canDrawSeats() && l.RosterSize() >= minRosterSize {
+	if l.state.Time+seedAllowance+signingAllowance+urgentLead >= l.GetRestartTime() && l.hasSettledRoster() && l.RosterSize() >= minRosterSize {
 		l.startEpoch(layout)
 		l.startEpochEarly()
 	}

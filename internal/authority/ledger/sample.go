@@ -69,9 +69,12 @@ func (l *Ledger) estimateFromSample(sample *epoch.RosterSample, slotCount int) i
 	return int(min(uint64(slotCount)*epoch.FullThreshold/sample.Threshold, 1<<30))
 }
 
-// allowsSampling is false if invitations bound the hosts. The holder of one could take its key to whichever address is selected.
+// allowsSampling is false if invitations or caps on keys bound the hosts, because neither counts idle keys. The holder of an invitation
+// could take its key to whichever address is selected. Where each key is a host, an address could fill its cap with selected keys.
 func (l *Ledger) allowsSampling() bool {
-	return !l.Parameters().RequireInvitation && !l.Parameters().RequireSeatInvitation
+	p := l.Parameters()
+	hasCappedHosts := p.AllowPrivateAddresses && (p.MaxKeysPerAddress > 0 || p.MaxKeysPerSubnet > 0)
+	return !p.RequireInvitation && !p.RequireSeatInvitation && !hasCappedHosts
 }
 
 // isFullSampleOversized reports whether the roster has no room for further hosts before the threshold has fallen.
@@ -128,7 +131,7 @@ func (l *Ledger) drawSample(pending *pendingSample, seed [32]byte) {
 		l.adoptSample(&next)
 		return
 	}
-	s.Sample.Next, s.Sample.StartsAt = &next, s.Time+l.Parameters().GetSampleLead().Milliseconds()
+	s.Sample.Next, s.Sample.StartsAt = &next, s.Time+l.getJoinDuration()
 	l.slots.nextCount = l.slots.countSelected(&next)
 }
 

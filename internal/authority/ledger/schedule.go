@@ -56,7 +56,10 @@ func (l *Ledger) advanceSchedule() {
 // startEpochEarly makes the next header redraw all cohorts, without waiting for their terms to end.
 func (l *Ledger) startEpochEarly() { l.state.IsEpochRequested = true }
 
-func (l *Ledger) canDrawSeats() bool {
+func (l *Ledger) canDrawSeats() bool { return l.hasSettledRoster() && !l.awaitsNewSample() }
+
+// hasSettledRoster reports whether a seed can be released, and no outage or collapse of the roster postpones it.
+func (l *Ledger) hasSettledRoster() bool {
 	return l.hasSeedKeys() && l.state.Time >= max(l.state.DrawsResumeAt, l.state.RosterRecoversAt)
 }
 
@@ -85,6 +88,8 @@ func (l *Ledger) startGeneration() {
 		default:
 			l.amendHeader(latest, l.getMaxCohortCount())
 		}
+	case l.needsSampleHeader():
+		l.freezeRoster(&pendingShuffle{Layout: latest.Layout, Lead: urgentLead})
 	case !latest.IsVersion1():
 		l.amendHeader(latest, latest.Layout.CohortCount)
 	}
@@ -211,7 +216,7 @@ func (l *Ledger) draftShuffle(seed [32]byte) {
 		return
 	}
 	l.drawSample(shuffle.Sample, seed)
-	header := l.newHeader(shuffle.Layout, l.Parameters(), max(s.Time+signingAllowance+shuffle.Lead, shuffle.PlannedAt))
+	header := l.newHeader(shuffle.Layout, l.selectParameters(shuffle), max(s.Time+signingAllowance+shuffle.Lead, shuffle.PlannedAt))
 	header.ProtocolVersion = l.Policy().ProtocolVersion
 	header.Seed = seed
 	header.RosterSize = shuffle.getHostCount()

@@ -14,7 +14,7 @@ import (
 // shares changes, so an authority that learns the seed first cannot influence the cohorts.
 type pendingShuffle struct {
 	Layout epoch.Layout
-	// Indexes holds the cohorts to draw, in ascending order. It is empty if Layout removes all that were due, or if only Lists are.
+	// Indexes holds the cohorts to draw, in ascending order. It is empty if Layout removes all that were due, or if only Lists or Sample are.
 	Indexes []int
 	// The header activates Lead after its publication, but not before PlannedAt.
 	Lead      int64
