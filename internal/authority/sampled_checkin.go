@@ -26,7 +26,7 @@ func (a *Authority) applySample(l *ledger.Ledger, request *message.SampledCheckI
 		}
 	}
 	switch {
-	case verdict != ledger.SeatRefused:
+	case verdict != ledger.SeatRefused || claim.SeatKey != nil: // KeepReachableSeat sets that without an offer.
 		response.Role = message.RoleRosterHost
 	case l.IsIdle(claim):
 		response.Role = message.RoleIdle

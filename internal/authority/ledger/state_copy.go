@@ -70,7 +70,7 @@ func (l *Ledger) CopyState() *StateCopy {
 // Encode returns what Ledger.Encode returned at the time of the copy. It fails for a state that Decode would refuse too.
 func (c *StateCopy) Encode() ([]byte, error) {
 	var s state
-	if err := codec.Decode(c.remainder, &s); err != nil {
+	if err := codec.DecodeState(c.remainder, &s); err != nil {
 		return nil, fmt.Errorf("decode the copied ledger state: %w", err)
 	}
 	s.Members, s.Withdrawals = make(map[record.PublicKey]*member, len(c.members)), c.withdrawals

@@ -23,6 +23,8 @@ type sampledDirectory struct {
 	client       *Client
 	probingCount atomic.Int64
 	hasTicket    atomic.Bool
+	// isJoining makes the peer's seat offer wait for its votes.
+	isJoining atomic.Bool
 	// tokenCount is the number of requests with the token of their recipient.
 	tokenCount   atomic.Int64
 	storedTokens atomic.Pointer[[]byte]
@@ -48,6 +50,9 @@ func (d *sampledDirectory) Call(ctx context.Context, to netip.AddrPort, frame []
 	}
 	if d.hasTicket.Load() {
 		response.Role = message.RoleProvider
+	}
+	if d.isJoining.Load() {
+		response.CheckIn.Outcome, response.CheckIn.ExpiresAt, response.Role = message.OutcomePending, 0, message.RoleRosterHost
 	}
 	if index < int(d.probingCount.Load()) {
 		_, _ = d.client.handleProbeNotice(ctx, to, &message.ProbeNotice{Nonce: request.ProbeNonce})
@@ -163,6 +168,19 @@ func TestLostFirstProbeIsRepeated(t *testing.T) {
 		d.probingCount.Store(4)
 		if d.expectCalls(t, time.Minute, 1); !d.client.Status().Reachable {
 			t.Error("Reachable=false after the second probe")
+		}
+	})
+}
+
+// The ledger has no entry of an idle peer, so the authorities state no expiry while its seat offer is pending.
+func TestPeerStaysAdmittedWhileItJoinsASample(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := startSampledClient(t, 4)
+		d.isJoining.Store(true)
+		d.publishSample(t, 2, epoch.FullThreshold)
+		time.Sleep(d.genesis.Parameters.GetSampleLead())
+		if status := d.client.Status(); !status.Admitted || status.Err != nil || d.callCount.Load() == 0 {
+			t.Errorf("Admitted=%t, Err=%v after callCount=%d", status.Admitted, status.Err, d.callCount.Load())
 		}
 	})
 }

@@ -175,7 +175,11 @@ func (c *Client) recordResponse(s *session, response *message.CheckInResponse, e
 	defer c.mutex.Unlock()
 	s.knownGeneration, s.err = max(s.knownGeneration, latestGeneration), err
 	if err == nil {
+		previousExpiry := s.response.ExpiresAt
 		s.response = *response
+		if c.sample != nil && response.Outcome == message.OutcomePending { // The ledger has no entry of an idle peer that joins the roster.
+			s.response.ExpiresAt = max(response.ExpiresAt, previousExpiry)
+		}
 		s.response.Announcements, s.response.Replacements, s.response.Ticket = nil, nil, nil
 	}
 	c.updateStatus()
