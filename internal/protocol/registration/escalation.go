@@ -93,7 +93,8 @@ func (r *Registration) advanceEscalation(now int64, w *write, e *escalation, out
 	}
 	if now >= e.getRetryTime() {
 		e.startPass(now)
-		if e.passCount == 1 && r.isRenewal(w) && !r.getSchedule(w.entry.Record).HasProbeAllowance() {
+		isRenewal := r.isRenewal(w) || r.findProvisionalRecord(w) != nil && !r.owners.isPredecessor(e.owner)
+		if e.passCount == 1 && isRenewal && !r.getSchedule(w.entry.Record).HasProbeAllowance() {
 			e.allowedCount = e.unsentCount
 		}
 	}

@@ -20,12 +20,16 @@ func (p *provisionalReceipt) isRepeatedBy(receipt *snapshot.Receipt, saved recor
 }
 
 // findProvisionalRecord returns the record with the content of w that has a provisional receipt, or nil.
-// It ignores that of a change, because a renewal of the listed content can have replaced it.
+// It ignores that of a change, because a renewal of the listed content can have replaced it, and that of an
+// earlier request, because a withdrawal can have.
 func (r *Registration) findProvisionalRecord(w *write) *record.Record {
-	if r.provisional == nil || !r.status.IsConfirmed && r.listed != nil || !r.provisional.record.HasSameContent(w.entry.Record) {
+	if r.provisional == nil || !r.status.IsConfirmed && r.listed != nil {
 		return nil
 	}
-	return &r.provisional.record
+	if saved := &r.provisional.record; saved.IssuedAt() >= r.contentSince && saved.HasSameContent(w.entry.Record) {
+		return saved
+	}
+	return nil
 }
 
 // getProvisionalEscalationTime returns when w must be escalated to the cohorts that hold its provisional record, or 0 if it has none.

@@ -114,3 +114,62 @@ func TestEscalationsToAPredecessorOmitItsInformedSeats(t *testing.T) {
 		t.Errorf("callCount=%d, expected the %d probes of a stall", len(calls), expected)
 	}
 }
+
+// requireEscalationToSuccessor fails unless generation 2 receives a record later than superseded, both as a submission and as an escalation.
+func (h *harness) requireEscalationToSuccessor(superseded record.Record) {
+	h.t.Helper()
+	firstIndex := len(h.calls)
+	h.runUntil(h.now + mempool.EscalationDelay)
+	for _, isEscalated := range []bool{false, true} {
+		if !slices.ContainsFunc(h.calls[firstIndex:], func(call sentCall) bool {
+			return call.owner.id.Generation == 2 && call.Request.IsEscalated == isEscalated && call.record.Supersedes(superseded)
+		}) {
+			h.t.Errorf("isEscalated=%t: no call to the successor had a record later than issuedAt=%d", isEscalated, superseded.IssuedAt())
+		}
+	}
+}
+
+// A lying coordinator delays the provisional receipt until the provider has withdrawn and advertised again.
+// The cohort stores the withdrawal, and censors the later records.
+func TestProvisionalReceiptOfAWithdrawnRecordDefersNothing(t *testing.T) {
+	t.Parallel()
+	h := newHarnessWithLostPredecessor(t, 4, 300_000, true)
+	h.runUntil(h.now + roundTrip)
+	delayed := h.findLatestCall(2)
+	h.requestContent(record.Content{})
+	withdrawal := h.getLatestRecord()
+	h.requestContent(record.Content{ExpiresAt: 300_000})
+	if err := h.issueReceipt(delayed, snapshot.KindProvisional, h.now); !errors.Is(err, snapshot.ErrProvisional) {
+		t.Fatalf("err=%v, expected ErrProvisional", err)
+	}
+	h.requireEscalationToSuccessor(withdrawal)
+}
+
+// An earlier run of the provider signed a withdrawal with a clock that was ahead. The cohort stores it after the first record.
+func TestProvisionalReceiptOfAnOvertakenRecordDefersNothing(t *testing.T) {
+	t.Parallel()
+	h := newHarnessWithLostPredecessor(t, 4, 300_000, true)
+	h.runWithSuccessor(1_000, 4)
+	call := h.findLatestCall(2)
+	content := record.Content{Network: h.config.Genesis.NetworkID(), Topic: h.config.Topic}
+	var err error
+	if call.record, err = signContent(h.config.Key, content, h.now); err != nil {
+		t.Fatal(err)
+	}
+	if err := h.issueReceipt(call, snapshot.KindProvisional, h.now); !errors.Is(err, errOutdated) {
+		t.Fatalf("err=%v, expected errOutdated", err)
+	}
+	h.requireEscalationToSuccessor(call.record)
+}
+
+// The members' timers leave a lease of 30 s no time for the round trip of the probes.
+func TestRenewalOfAShortProvisionalRecordIsEscalatedWithoutProbes(t *testing.T) {
+	t.Parallel()
+	const seatCount = 40
+	h := newHarnessWithLostPredecessor(t, seatCount, 30_000, true)
+	first := h.runWithSuccessor(1_000, seatCount)[0]
+	h.runUntil(first.IssuedAt() + h.getSchedule(first).GetEscalationAge())
+	if calls := slices.DeleteFunc(h.listEscalations(), func(call sentCall) bool { return call.owner.id.Generation != 2 }); len(calls) != seatCount {
+		t.Errorf("callCount=%d at the escalation age, expected %d", len(calls), seatCount)
+	}
+}
