@@ -43,8 +43,8 @@ func (k *tokenKey) computeMAC(host []byte, token *message.HostToken) [16]byte {
 func (k *tokenKey) renewToken(host []byte, previous *message.HostToken, sampleNumber uint32, now time.Time) message.HostToken {
 	token := message.HostToken{FirstSeenAt: now.UnixMilli(), SampleNumber: sampleNumber}
 	if expected := k.computeMAC(host, previous); hmac.Equal(previous.MAC[:], expected[:]) && sampleNumber < previous.SampleNumber+tokenLifetime {
-		// An authority that catches up must not shorten the token's life.
-		token.FirstSeenAt, token.SampleNumber = previous.FirstSeenAt, max(sampleNumber, previous.SampleNumber)
+		// An authority that catches up must not shorten the token's life. A first sight in the future stems from a fast clock.
+		token.FirstSeenAt, token.SampleNumber = min(token.FirstSeenAt, previous.FirstSeenAt), max(sampleNumber, previous.SampleNumber)
 	}
 	token.MAC = k.computeMAC(host, &token)
 	return token

@@ -13,7 +13,9 @@ import (
 func (a *Authority) applySample(l *ledger.Ledger, request *message.SampledCheckInRequest, claim *ledger.Claim, response *message.SampledCheckInResponse, now time.Time) {
 	verdict := ledger.SeatRefused
 	if request.CheckIn.Seat != nil {
-		response.Token = a.tokenKey.renewToken(identifyHost(l, claim), &request.Token, l.GetLatestSample().Number, now)
+		// The time of l follows every freeze that it has, so a slow clock cannot backdate a first sight.
+		seenAt := time.UnixMilli(max(now.UnixMilli(), l.Time()))
+		response.Token = a.tokenKey.renewToken(identifyHost(l, claim), &request.Token, l.GetLatestSample().Number, seenAt)
 		// A request for a ticket adds no offer, so its votes agree even if the authorities disagree on the host's token.
 		if l.HasSeatOffer(claim) || request.IsReachable && claim.Topic == nil {
 			verdict = l.EvaluateSeatOffer(claim, response.Token.FirstSeenAt)

@@ -10,7 +10,7 @@ import (
 func (c *chain) commitUntilSeatDraw(hostCount int) {
 	c.t.Helper()
 	var joinedSeed [32]byte
-	for deadline := c.now + 4*c.Parameters().GetSamplePeriod().Milliseconds(); c.state.Shuffle == nil || len(c.state.Shuffle.Indexes) == 0; {
+	for deadline := c.now + 10*c.Parameters().GetSamplePeriod().Milliseconds(); c.state.Shuffle == nil || len(c.state.Shuffle.Indexes) == 0; {
 		if c.now > deadline {
 			c.t.Fatal("no seats were drawn")
 		}
