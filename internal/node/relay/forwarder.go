@@ -80,6 +80,9 @@ func NewForwarder(config ForwarderConfig) *Forwarder {
 // ForwardRead sends the read request frame to destination for the client at source, whose address the
 // caller has validated. It returns the destination's response frame.
 func (f *Forwarder) ForwardRead(ctx context.Context, source, destination netip.AddrPort, frame []byte) ([]byte, error) {
+	if rpc.AttestResponse.Matches(frame) {
+		return nil, errNotRelayed // forwardFrame would bill a write to the reserve
+	}
 	return f.forwardFrame(ctx, limit.GetHost(source), destination, frame, f.validateRead)
 }
 

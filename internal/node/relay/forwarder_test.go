@@ -113,3 +113,26 @@ func TestKnownIssueManyHostsExhaustTheWriteReserve(t *testing.T) {
 	}
 	knownissue.Report(t, "exhausted-relay", failure)
 }
+
+// Any web page can call ForwardRead, through each of its visitors' hosts.
+func TestWritesOnTheReadPathDoNotUseTheWriteReserve(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		destination := netip.MustParseAddrPort("192.0.2.1:7400")
+		genesis := &epoch.Genesis{Authorities: []epoch.Authority{{Address: destination}}}
+		client := rpc.NewClient(echoNetwork{}, genesis.NetworkID())
+		forwarder := NewForwarder(ForwarderConfig{
+			Client: client, Resolver: resolver.New(resolver.Config{Genesis: genesis, Now: time.Now}), BandwidthBudget: 5_000_000,
+		})
+		write := rpc.AttestResponse.EncodeRequest(client, &message.AttestedRequest{Frame: make([]byte, 1000)})
+		for callIndex := range 10_000 {
+			source := netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 51, 100, byte(callIndex)}), 0)
+			if _, err := forwarder.ForwardRead(t.Context(), source, destination, write); err == nil {
+				t.Fatal("a write was forwarded")
+			}
+		}
+		provider := limit.GetHost(netip.MustParseAddrPort("203.0.113.1:1"))
+		if _, err := forwarder.forwardFrame(t.Context(), provider, destination, write, func([]byte) error { return nil }); err != nil {
+			t.Errorf("a bridged write: %v", err)
+		}
+	})
+}
