@@ -137,3 +137,40 @@ func TestImpossibleOptionsOnASmallTopicGiveAShortCompleteSample(t *testing.T) {
 		requireSample(t, client, network.Topic, seeker.SampleOptions{Count: 5, Filter: sampling.Filter{AnyTags: []string{"absent", "unused"}}}, 0)
 	})
 }
+
+// The servers go silent at the first request for tag ranks, which follows the first 300 records. About 30 of those match.
+func TestFailedTagFetchKeepsRecordsAndIsResumed(t *testing.T) {
+	runOnNetwork(t, readnet.Options{Depth: 3, OmitsPool: true}, func(t *testing.T, network *readnet.Network) {
+		registerTagged(network, 1_500, 10)
+		query := sampling.Query{Seed: sampling.Seed{1}, Count: 100, Filter: sampling.Filter{AnyTags: append(strings.Split("abcdefghi", ""), "rare")}}
+		whole, err := network.NewSeeker().Download(t.Context(), network.Topic)
+		if err != nil {
+			t.Fatal(err)
+		}
+		expected := listKeys(whole.Draw(query, time.Now().UnixMilli()))
+		var isHonest, hasReadTags atomic.Bool
+		network.Intercept(func(_ int, request, response []byte) []byte {
+			if hasReadTags.CompareAndSwap(false, rpc.FetchTag.Matches(request)); hasReadTags.Load() && !isHonest.Load() {
+				return nil
+			}
+			return response
+		})
+		client, options := network.NewSeeker(), seeker.SampleOptions{Count: query.Count, Filter: query.Filter, Seed: &query.Seed, AllowPartial: true, Transcript: true}
+		partial, err := client.Sample(t.Context(), network.Topic, options)
+		if err != nil || partial.Lookup == nil {
+			t.Fatalf("err=%v, expected a resumable result", err)
+		}
+		if keys := listKeys(partial.Providers); len(keys) == 0 || !slices.Equal(keys, expected[:len(keys)]) {
+			t.Errorf("providerCount=%d, expected the start of the complete sample", len(keys))
+		}
+		isHonest.Store(true)
+		time.Sleep(time.Second) // for the requests in flight
+		hasReadTags.Store(false)
+		result, err := client.Resume(t.Context(), partial.Lookup)
+		requireComplete(t, result, err)
+		_, err = proof.Verify(network.Genesis, proof.NewSample(readnet.TopicName, result))
+		if err != nil || !slices.Equal(listKeys(result.Providers), expected) || !hasReadTags.Load() {
+			t.Errorf("err=%v, hasReadTags=%t, expected a proof of the draw on all records, through the tag ranks", err, hasReadTags.Load())
+		}
+	})
+}

@@ -19,7 +19,8 @@ func (l *Lookup) countPrefetch() int {
 	if l.query.IsUnconditional() && len(l.pinned.Faults) > 0 {
 		return 0 // A partial sample replaces no lapsed lease.
 	}
-	if l.query.IsUnconditional() || len(l.query.TagRanks) > 0 && len(l.fetched) == 0 && !l.hasUnindexedOption() {
+	matchCount, _ := l.sampler.CountMatches()
+	if l.query.IsUnconditional() || len(l.query.TagRanks) > 0 && len(l.fetched) == matchCount && !l.hasUnindexedOption() {
 		// At 15% hourly churn one 50-sample in a hundred draws a lapsed lease.
 		return 1 + (l.query.Count+l.query.ReserveCount)/50
 	}

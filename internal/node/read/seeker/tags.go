@@ -2,6 +2,7 @@ package seeker
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"example.com/cohortnet/internal/format/message"
@@ -34,13 +35,17 @@ func (s *Seeker) fetchTagRanks(ctx context.Context, pinned *Result, filter *samp
 	return s.fetcher.FetchTags(ctx, pinned.Pin, tags)
 }
 
+func estimateTagLength(pinned *Result, filter *sampling.Filter) int {
+	return len(listIndexedTags(filter)) * len(pinned.Shards) * typicalTagProofLength
+}
+
 // estimateDeferredTagLength returns the size of the tag ranks of filter if a sample should start without them, and
 // otherwise 0. Each further alternative costs a proof per shard, and makes the matches more common.
 func estimateDeferredTagLength(pinned *Result, filter *sampling.Filter) int {
 	if len(filter.AnyTags) < 2 {
 		return 0
 	}
-	if length := len(listIndexedTags(filter)) * len(pinned.Shards) * typicalTagProofLength; length > maxEagerTagLength {
+	if length := estimateTagLength(pinned, filter); length > maxEagerTagLength {
 		return length
 	}
 	return 0
@@ -53,7 +58,26 @@ func (l *Lookup) needsDeferredTagRanks() bool {
 
 // addDeferredTagRanks restarts the draw with the same seed, so its selections stay the same.
 func (s *Seeker) addDeferredTagRanks(ctx context.Context, l *Lookup) {
-	l.query.TagRanks, l.deferredTagLength = s.fetchTagRanks(ctx, &l.pinned, &l.query.Filter), 0
+	tagRanks := s.fetchTagRanks(ctx, &l.pinned, &l.query.Filter)
+	for i, earlier := range l.query.TagRanks {
+		for shard, proof := range earlier.Shards {
+			if len(proof.Path) > 0 {
+				tagRanks[i].Shards[shard] = proof
+			}
+		}
+	}
+	l.query.TagRanks, l.deferredTagLength = tagRanks, 0
 	l.sampler = l.pinned.newSampler(l.query)
-	clear(l.fetched) // The records that the tag ranks exclude would inflate countPrefetch.
+	// The records that the tag ranks exclude would inflate countPrefetch.
+	rankFilter := l.query.Filter.NewRankFilter(tagRanks)
+	maps.DeleteFunc(l.fetched, func(position sampling.Position, _ record.Record) bool { return rankFilter.Excludes(position) })
+}
+
+// deferUnprovenTagRanks lets a resumed lookup repeat a failed fetch of tag ranks. Without them, a sample of
+// rare matches could not finish on its pinned ranks.
+func (l *Lookup) deferUnprovenTagRanks() {
+	isUnproven := func(proof snapshot.TagProof) bool { return len(proof.Path) == 0 }
+	if slices.ContainsFunc(l.query.TagRanks, func(ranks snapshot.TagRanks) bool { return slices.ContainsFunc(ranks.Shards, isUnproven) }) {
+		l.deferredTagLength = estimateTagLength(&l.pinned, &l.query.Filter)
+	}
 }
