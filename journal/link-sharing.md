@@ -33,4 +33,4 @@ Up to 10 Mbit/s, nearly all others are refused within a second. The cost is in t
   probably from a response that was read out of a full socket buffer. Large fetches now get more than 1.5 MB/s only once the goodput has shown it. Then 89 completed, and a sequential client completes 75.
 - **One order for all sizes.** A sample of 50 would wait for one of 10,000, or behind an estimate that an overloaded server had lowered. The first 32 small fetches now start at once.
 
-A fetch that waits for silent servers leaves the window after 1.5 s. Snapshot downloads and local replicas are outside the queue, and a single read that is too large for its link still times out.
+[sampling-options-review.md](sampling-options-review.md) adds four rules for idle links. A fetch that waits for silent servers leaves the window after 1.5 s. Snapshot downloads and local replicas are outside the queue, and a single read that is too large for its link still times out.
