@@ -241,7 +241,7 @@ func (s *pinSearch) buildPinRequest(expectsHeader bool) *pinRequest {
 		PinRequest: message.PinRequest{
 			Topic: r.topic, KnownGeneration: c.config.Resolver.GetLatestGeneration(), KnownCohorts: s.verifier.describeCohorts(r.cohort, r.successor),
 			NeedsMembers:  r.lacksMembers() || needsCandidates && !r.isSplit,
-			NeedsReplicas: c.config.Options.Route == RouteReplica && (r.hints.needsSample() || needsCandidates),
+			NeedsReplicas: c.config.Options.Route == RouteReplica && (r.hints.needsSample() || needsCandidates || c.hasOutdatedStripes(r)),
 			ReplicaCount:  uint16(r.hints.replicas.Count),
 		},
 		responseLength: snapshot.EstimateIndexProofLength(r.header.CountShards(r.topic), r.header.HasVersion4()),

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -33,6 +34,8 @@ const (
 	// Of the calls for one batch, the first maxPaddedCallCount are padded, and maxProofCount let a replica load the snapshot.
 	maxPaddedCallCount = 2
 	maxProofCount      = 2
+	// After maxSerialDuration, FetchAllRanks fetches the remaining busy stripes in parallel. Distant or lying replicas would otherwise use up the timeout.
+	maxSerialDuration = time.Second
 )
 
 // Selection names ranks of one shard of a Pin. Ranks are strictly ascending.
@@ -84,7 +87,11 @@ func (c *Client) FetchRanks(ctx context.Context, pin *Pin, selections []Selectio
 // FetchAllRanks is FetchRanks for a caller that has no use for a part of the records. It asks the busy stripes first, one at a time and in
 // the same order as all other clients. A lookup that one of them refuses then takes no bandwidth from the later ones. See journal/stripes.md.
 func (c *Client) FetchAllRanks(ctx context.Context, pin *Pin, selections []Selection) (results []RankResult) {
+	serialUntil := time.Now().Add(limitToHalf(ctx, maxSerialDuration))
 	for _, stripe := range pin.busyStripes {
+		if time.Now().After(serialUntil) {
+			break
+		}
 		isInStripe := func(selection Selection) bool {
 			return epoch.GetShardStripe(pin.Shards[selection.Shard].Prefix, stripe.Depth) == stripe
 		}

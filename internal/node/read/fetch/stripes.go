@@ -88,6 +88,17 @@ func (t hintTable) removeReplica(topic record.TopicID, server netip.AddrPort) {
 	}
 }
 
+// hasOutdatedStripes reports whether the stripes have split since r's sample of replicas. A server cannot detect
+// that if the client has obtained the new header elsewhere. That must be active, because a server without it would interleave its referrals differently.
+func (c *Client) hasOutdatedStripes(r *route) bool {
+	sample := r.hints.replicas.Addresses
+	if len(sample) == 0 || r.hints.stripes[sample[0]].Depth >= r.stripeDepth {
+		return false
+	}
+	active := c.config.Resolver.GetActiveView(c.Now())
+	return active != nil && resolver.GetStripeDepth(active, r.topic) == r.stripeDepth
+}
+
 // selectStripe returns the part of r that serves stripe. r must be that of a whole topic.
 func (r *route) selectStripe(stripe epoch.StripePrefix) *route {
 	if stripe.Depth == 0 {
