@@ -33,3 +33,31 @@ func TestConcurrentRequestsDoNotMultiplyTheBackoffOfAShortOutage(t *testing.T) {
 		requests.Wait()
 	})
 }
+
+func TestDelayedTicketIsCollectedBeforeItsRenewalIsDue(t *testing.T) {
+	const requestCount, ticketLifetime, grantDelay = 20, 8 * time.Second, 20 * time.Second
+	d := newMockDirectory(t)
+	d.genesis.Parameters.TicketLifetime = ticketLifetime.Milliseconds()
+	var isPending atomic.Bool
+	d.rewrite = func(_ int, response *message.CheckInResponse) bool {
+		if isPending.Load() && response.Ticket != nil {
+			response.Outcome, response.Ticket = message.OutcomePending, nil
+		}
+		return true
+	}
+	d.runClient(t, func(ctx context.Context, client *Client) {
+		isPending.Store(true)
+		time.AfterFunc(grantDelay, func() { isPending.Store(false) })
+		ctx, cancel := context.WithTimeout(ctx, grantDelay+ticketLifetime/4)
+		defer cancel()
+		var requests sync.WaitGroup
+		for range requestCount {
+			requests.Go(func() {
+				if _, err := client.RequestTicket(ctx, record.TopicID{}, 1); err != nil {
+					t.Errorf("err=%v, expected a ticket within a quarter of ticketLifetime=%s after its grant", err, ticketLifetime)
+				}
+			})
+		}
+		requests.Wait()
+	})
+}

@@ -7,12 +7,17 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"example.com/cohortnet/internal/format/certificate"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/network/request"
 )
+
+// An authority signs a ticket only in the first quarter of its lifetime, and takes a later request for a renewal, which
+// needs another block. So a poll repeats at least every 1/pollDelayDivisor of the lifetime.
+const pollDelayDivisor = 8
 
 // poll repeats one check-in with all authorities until enough of them have granted it.
 type poll struct {
@@ -55,7 +60,8 @@ func (c *Client) pollSessions(ctx context.Context, sessions []*session, p poll) 
 
 // pollAuthority continues after a grant, because a renewal can make the authorities' tickets differ briefly.
 func (c *Client) pollAuthority(ctx context.Context, authorityIndex int, s *session, p poll, replies chan<- pollReply) {
-	backoff := request.Backoff{Initial: minRetryDelay, Max: maxRetryDelay}
+	ticketLifetime := time.Duration(c.getParameters().TicketLifetime) * time.Millisecond
+	backoff := request.Backoff{Initial: minRetryDelay, Max: min(max(ticketLifetime/pollDelayDivisor, minRetryDelay), maxRetryDelay)}
 	for {
 		response, err := c.sendCheckIn(ctx, s, p.ticket)
 		if err == nil && response.Outcome == message.OutcomeGranted && p.verifyGrant != nil {
