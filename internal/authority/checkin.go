@@ -51,6 +51,7 @@ func (a *Authority) handleSampledCheckIn(_ context.Context, from netip.AddrPort,
 		return nil, err
 	}
 	var seatAddress netip.AddrPort
+	var isStored bool // Only the ledger bounds the keys, so the authority keeps nothing of others.
 	if request.Seat != nil {
 		seatAddress = netip.AddrPortFrom(from.Addr(), cmp.Or(request.Seat.Port, from.Port()))
 	}
@@ -66,6 +67,7 @@ func (a *Authority) handleSampledCheckIn(_ context.Context, from netip.AddrPort,
 			a.applySample(l, sampledRequest, claim, sampledResponse, now)
 			runs = a.providerRuns
 		}
+		isStored = l.GetAdmission(claim.Key).ExpiresAt > 0
 		err = a.answerClaim(l, claim, request.Seat, response)
 		if err == nil && request.Seat != nil && (response.Outcome <= message.OutcomeGranted || response.ExpiresAt > 0) {
 			a.history.recordPeer(l, seatAddress)
@@ -75,7 +77,7 @@ func (a *Authority) handleSampledCheckIn(_ context.Context, from netip.AddrPort,
 			}
 		}
 	})
-	if response.ExpiresAt > 0 && sampledResponse.Role != message.RoleIdle {
+	if response.ExpiresAt > 0 && isStored {
 		response.IsKeyShared = runs.recordRun(request.Key, request.RunID, now)
 	}
 	if sampledRequest.ProbeNonce != 0 && seatAddress.IsValid() && !response.Reachable {
