@@ -78,4 +78,3 @@ The aim of 0.05 is missed. Check-ins fell from 13% to 4% of the profile, and mos
 - An authority of a sampled network cannot count the unreachable hosts, so it no longer warns that too few are reachable.
 - Two /64s of one /48 can share a slot, which then has one candidate.
 - Each block visits every seat for depleted cohorts: 13% of the ledger's time with 64 cohorts.
-- New round trips of each sample's hosts cause a few more draws of the lists per epoch.
