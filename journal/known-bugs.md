@@ -13,7 +13,6 @@ Scripts are in `test/knownissues`. `go test -timeout 30m ./... -v | grep 'known 
 | [A2](bugs/a2-backup-undoes-withdrawal.md): a write whose report never reached the authorities | `TestBackupYieldsToWriteThatWasNeverReported` |
 | [A restored node restarts before it has read its cohort](content-version.md#what-remains), and drops a request | `TestKnownIssueRestartDropsARequestOnAnOutdatedDisk` |
 | Only under protocol version 3: [N120](bugs/n120-undated-request-is-dropped.md#what-remains), [N160](bugs/n160-dated-change-is-dropped.md#what-remains), [N161](bugs/n161-snapshot-overrides-unreported-write.md), and two restores in one outage | `go test ./internal/node/write/provider -protocol-version 3` |
-| [A settled gap](manifest-review.md) lacks a provider whose longer lease only the predecessor has confirmed | `TestKnownIssueShorterLeaseLapsesUnflaggedAfterPredecessorConfirmsChange` |
 | [W3](bugs/l15-restored-authorities.md): no peer corrects restored ledgers | `TestRestoredLedgerThatNoPeerCorrectsKeepsOneHistory` |
 | [N110](bugs/n110-returning-chain-stalls-the-directory.md): the authorities are split between two chains | `TestKnownIssueAuthoritiesThatAreSplitBetweenTwoChainsHalt` |
 | [New bans wait for a pending restart](bugs/l15-restored-authorities.md) | `TestKnownIssueBanWaitsForAPendingRestart` |
@@ -72,11 +71,15 @@ Scripts are in `test/knownissues`. `go test -timeout 30m ./... -v | grep 'known 
 - Restarts by SIGKILL can exceed a cohort's margin, and with a new port they can cost it its seal ([D19](bugs/d19-rolling-restarts.md)).
 - About 2% of first lookups pin a manifest that all liars offer and honest replicas lack, and take 1 to 3 s ([version confirmation](version-confirmation.md)).
 - A large topic [collapses after a jump in load](where-the-time-goes-lists.md#four-times-the-topic), and small topics are slow in that scenario.
-- A hidden last manifest [empties partial samples](shard-tree-review.md) if only the root cohort stalls.
-- A ledger that is restored from before version 4 issues its barrier under version 3: `planRestart` ignores the reported header's version. `TestLedgerFromBeforeVersion4RestartsAfterAHeaderWithSections` reaches that state. The effect on seals and tickets of version 4 is untested.
-- The largest admitted state [misses an urgent handover's lead](directory-review.md#measured-and-not-changed), and liars can hold 40% of a list's first slots.
+- If only the root cohort stalls, a hidden last manifest [empties partial samples](redraws.md#a-hidden-last-manifest) once per seeker, or while half of the answering servers lie.
+- Partial samples take over 1 s too often at the start of an outage and around draws, and `complete_by` is a loose bound of over 70 minutes ([redraws](redraws.md)).
+- A busy topic that merges to one shard [saturates its members](split-bursts.md). A seeker that seldom visits a split topic of over four shards needs three or four round trips.
+- `min_capacity`, `issuer` and `reachable` [have no index](rare-matches.md): a 0.1% condition on 250,000 providers costs 7 to 8 MB.
+- Backups' probes do not see a stalled disk, so a cohort then [runs about four rounds per slot](hold.md).
+- With a [roster sample](sampled-roster.md), no warning says that too few hosts are reachable, and two idle nodes with one key are not detected.
+- Liars can hold [40% of a list's first slots](directory-review.md#measured-and-not-changed).
 - Long valid proposals make 256 shards [stale up to 0.03% of the time](manifest-review.md#not-fixed). Forged source addresses can [feign demand for shared servers](shared-stripes-review.md).
-- One of three runs of `write-collapse` left [414 records unsaved](cpu-at-full-size.md), against at most 31 before. The cause is unknown.
+- One of three runs of `write-collapse` left [414 records unsaved](cpu-at-full-size.md), against at most 31 before. That counts records that were signed again before their receipt. The cause is unknown.
 - `authority status` shows no stall in its first 20 s. On FUSE without birth times, an original directory may count as a copy (from reading).
 - `growth-full.json` ([B3](bugs/b3-growth-under-load.md)) and the [saturated disk](bugs/n231-scenarios-starve-each-other.md) of 30,720 first advertisements are too large for CI.
 - After most members restarted together without the authorities, a node whose clock is over 2 s wrong refuses lookups until they return. [That is intended](bugs/n73-unmeasured-members-leave-a-wrong-clock.md).

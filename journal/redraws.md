@@ -92,3 +92,17 @@ The first attempt counted no honest vote: a wave sent the best offer's timestamp
 ## The end of an outage
 
 A checkpoint does not say when its gaps end, so a refusal states the worst case from the header's lifetime. The true time would need a field in each manifest entry.
+
+## `long-outage` at full size
+
+One run of 4ddd77cf on ten cores of a machine that other tests kept busy, most of all in the last four minutes. It had no violation. The redraw came 142 s after the loss of 40%.
+The median partial sample had at least 96% of its providers in every 30 s; before redraws, those of the hot topic were empty from 310 s.
+
+| From second | Usable within 1 s: hot; small topics (target 95%) |
+|---|---|
+| 60, the loss | 85.7; 76.9% |
+| 180 and 210, the redraw | 96.0 and 91.3; 93.4 and 94.9% |
+| 510 and 570, two rotations | 87.2 and 76.1; 86.8 and 87.1% |
+| The 13 other windows after the loss | at least 97.0% |
+
+Nine of the 40 windows therefore miss the target, all on latency.

@@ -6,3 +6,51 @@
 2. What is the first limit on the way to `meshwork-target`?
 
 The remaining budget of machine time did not cover that scenario. `meshwork-half` has half its peers, providers and load on half its machines, and shorter phases.
+
+## The run
+
+One run of 00c1c000 on 120 virtual machines of 4 cores (8 with an authority), with a 1,500-byte MTU. Some had no AVX-512, and steal time was 4 to 9% of all cores.
+We stopped it 165 s into its measurement, because nothing was left to measure. Lookups and receipts are those of seven machines, with rates scaled to all. Cores and replicas are of all machines.
+The checker had every machine's writes, and found no violation in those seven machines' 125,932 lookups. Attackers had 20.00% of the samples and 20.01% of the providers.
+
+**The answer to the first question is no.** The hot topic was overloaded at 2,000 lookups/s, and fell to nothing at 6,500.
+
+| From second | Hot lookups/s | Complete: hot; small topics | Hot p50, ms | Replicas: fresh; stale | Receipts per signed record | Cores: peers; seekers; idle | Gbit/s |
+|---|---|---|---|---|---|---|---|
+| −70 | 0 | | | 549; 9 | 0.94 | 105; 0; 313 | 1 |
+| −60 | 1,980 | 89.5%; 100% | 726 | 538; 2 | 0.94 | 137; 43; 192 | 6 |
+| −30 | 1,980 | 98.5%; 100% | 534 | 1,275; 95 | 1.06 | 161; 58; 144 | 5 |
+| 0 | 2,420 | 98.2%; 100% | 255 | 1,597; 7 | 0.99 | 140; 48; 210 | 4 |
+| 10 | 3,270 | 93.9%; 100% | 405 | 1,575; 3 | 0.99 | 172; 59; 152 | 6 |
+| 20 | 4,050 | 86.4%; 100% | 454 | 1,692; 45 | 1.00 | 173; 73; 130 | 7 |
+| 30 | 4,800 | 64.7%; 99.5% | 1,009 | 1,578; 393 | 0.81 | 178; 88; 104 | 7 |
+| 40 | 5,620 | 34.9%; 93.6% | 1,962 | 1,462; 697 | 0.81 | 165; 113; 79 | 7 |
+| 50 | 6,440 | 4.4%; 75.4% | 3,411 | 957; 1,294 | 0.62 | 161; 125; 54 | 7 |
+| 60 | 6,670 | 0%; 56.6% | | 444; 2,240 | 0.40 | 153; 138; 45 | 8 |
+| 140 | 6,870 | 0%; 3.7% | | 1,562; 6,727 | 0.05 | 159; 117; 56 | 7 |
+
+Each row covers 10 s. The p50 is of complete lookups. Seekers make their first lookups before second 0. The network had 23 to 26 cohorts, and the hot topic about 40 shards in two stripes.
+
+| Mean ms of a typical complete lookup / of the slowest 1%, from 0 to 20 s | Hot | First-time | Small topics |
+|---|---|---|---|
+| Limit of the p99 | 132 | 243 | 126 |
+| Header and clock | 0 / 102 | 92 / 90 | 0 / 63 |
+| Waiting for a pin that a server answers | 36 / 1,388 | 27 / 517 | 2 / 392 |
+| The pin's round trip and transfer | 59 / 127 | 70 / 59 | 61 / 285 |
+| Probes | 17 / 55 | 13 / 0 | 0 / 60 |
+| Waiting for a fetch that a server answers | 66 / 1,932 | 2 / 1,303 | 1 / 218 |
+| The fetch's round trip and transfer | 142 / 515 | 100 / 406 | 60 / 198 |
+| Verification | 8 / 10 | 8 / 25 | 5 / 6 |
+| Total | 330 / 4,130 | 314 / 2,404 | 131 / 1,223 |
+| Hedged or repeated the fetch | 63 / 92% | 37 / 100% | 20 / 55% |
+| kB per lookup | 53 | 78 | 36 |
+
+In those 20 s the median machine spent 38% in user space and 24% in the kernel, and was 34% idle. Some task waited for a CPU 38% of the time, and for the disk 7%.
+
+Three things stand in the way:
+
+1. **Replicas refuse lookups while the machines have idle cores.** The slowest lookups waited for a server that would answer.
+2. **Overload feeds itself.** Cohorts fall behind from second 30, and three give no receipt from second 60. Providers then sign five times as many records. Seekers spend more on refused lookups than on complete ones, and stale replicas multiply.
+3. **CPU time.** The network takes about 155 of 496 cores without a lookup, tunnels included, and about 24 ms per further lookup. That leaves no room for 12,500 lookups/s.
+
+**A wrong guess:** we expected the topic's size per replica to be the cause, and stripes to remove it. No model in virtual time had shown the collapse, before or after them.
