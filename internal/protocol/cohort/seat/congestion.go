@@ -68,11 +68,12 @@ func (c *coordinator) runsSerialRounds() bool {
 
 // yieldsToEarlyRound reports whether a backup that has run late must omit a round with the next slot's timestamp, because
 // another seat has one. Members hold such requests, so no probe finds them busy, and then process them all at once.
+// A liar can announce such a round, so no backup yields in a stall, where members sign once for all coordinators.
 func (c *coordinator) yieldsToEarlyRound() bool {
 	timestamp := c.selectTimestamp()
 	isCompeting := func(r observedRound) bool { return r.seat != c.SeatIndex && r.key.timestamp == timestamp }
 	hasRunLate := c.now < c.congestion.ranLateAt[sustainedDelayCount-1]+shortagePeriod
-	return c.turn.rank > 0 && timestamp > c.now && hasRunLate && slices.ContainsFunc(c.rounds, isCompeting)
+	return c.turn.rank > 0 && !c.isStalled() && timestamp > c.now && hasRunLate && slices.ContainsFunc(c.rounds, isCompeting)
 }
 
 // yieldedTurn is a serial turn that a coordinator left to the rounds of other seats.

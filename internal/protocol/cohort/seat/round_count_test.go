@@ -97,3 +97,40 @@ func TestCoordinatorWithALateClockAddsNoRoundForRenewals(t *testing.T) {
 		return !slices.ContainsFunc(entries, func(entry snapshot.Entry) bool { return late.seat.View().FindReceipt(entry) == nil })
 	})
 }
+
+// Six consecutive coordinators lie: they never vote, and at rank 0 each announces rounds for the current and the next slot.
+// The honest seats have no spare vote, a round trip takes 300 ms, and their process pauses for 150 ms in every slot.
+func TestLiarsThatAnnounceEarlyRoundsLeaveNoSnapshotStale(t *testing.T) {
+	t.Parallel()
+	const liarCount, slotCount = 6, 2 * epoch.CoordinatorCount
+	c, nodes := newRunningCluster(t, 19)
+	honest := nodes[liarCount:]
+	stopNodes(nodes[:liarCount]...)
+	c.extraDelay = 150 - linkDelay
+	c.runFor(25_000)
+	c.runUntil(c.now/slotDuration*slotDuration + slotDuration - 1)
+	c.processor = &processor{delaysTimers: true, ballots: map[ballot]bool{}}
+	var maxAge int64
+	for range slotCount {
+		slot := c.now + 1
+		c.processor.freeAt = float64(c.now + 150)
+		if seatIndex := int(slot / slotDuration % epoch.CoordinatorCount); seatIndex < liarCount {
+			for _, timestamp := range []int64{slot, slot + slotDuration} {
+				leader, body := nodes[seatIndex], &message.SeatMessage{Request: &message.VoteRequest{Timestamp: timestamp, IsNotice: true}}
+				notice := message.SignEnvelope(c.Network, leader.id, seatIndex, leader.IdentityKey, body)
+				for _, n := range honest {
+					c.schedule(slot+150, func() { n.receiveEnvelope(leader, notice) })
+				}
+			}
+		}
+		for range slotDuration / 100 {
+			c.runFor(100)
+			latest, _ := honest[0].seat.View().GetLatest()
+			maxAge = max(maxAge, c.now-latest.Checkpoint.Timestamp)
+		}
+	}
+	t.Logf("maxAge=%d ms", maxAge)
+	if maxAge > epoch.MaxSnapshotAge {
+		t.Errorf("maxAge=%d ms, expected at most %d", maxAge, epoch.MaxSnapshotAge)
+	}
+}
