@@ -228,3 +228,15 @@ func TestFrequentHandoversDoNotPreventTheFence(t *testing.T) {
 	}
 	nodes[0].saveEntry(c.newEntry(0), 3_000)
 }
+
+// Seekers prefer the successor's snapshots to the stale ones of its predecessor, so none may lack the inherited records for long.
+func TestSuccessorOfAStalledCohortImportsItsLastCheckpointWithinTheHandover(t *testing.T) {
+	t.Parallel()
+	const recordCount, lead = 5, 3_000
+	c, nodes := newRunningCluster(t, 4)
+	c.registerProviders(nodes, recordCount, 0)
+	stopNodes(nodes[2:]...)
+	c.runUntil(c.now/slotDuration*slotDuration + 30_000)
+	successor := c.addCohort(c.now+lead, 4)[0]
+	t.Logf("duration=%d ms", successor.waitForTopic(lead+epoch.HandoverSlotCount*slotDuration, recordCount, false)-lead)
+}

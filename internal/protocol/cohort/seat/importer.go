@@ -17,6 +17,8 @@ const (
 	fenceDelay            = 5_000
 	checkpointImportDelay = 6_000
 	ancestryImportDelay   = 15_000
+	// stalledImportDelay replaces checkpointImportDelay if the polls until then show that the source had stalled before its end.
+	stalledImportDelay = 1_000
 )
 
 const (
@@ -42,6 +44,8 @@ type gapSource struct {
 	pollTimer         timer
 	offers            [handover.KindAncestry + 1]offer // by kind
 	fence             *message.ImportedFence
+	// maySeal is set once a poll has returned a seal, or a checkpoint from less than stateRetention before endedAt.
+	maySeal bool
 }
 
 // importer prepares the imports and fences that close the gaps of the state. Only coordinators use it.
@@ -127,7 +131,7 @@ func (i *importer) pollSource(source *gapSource) {
 			cohort:      source.Source,
 			memberCount: pollMemberCount,
 			isUseful:    func(offered *snapshot.Certificate) bool { return i.isBetterOffer(source, getKind(offered), offered) },
-			onVerified:  func(verified *snapshot.Certificate) { source.offers[getKind(verified)] = offer{certificate: verified} },
+			onVerified:  func(verified *snapshot.Certificate) { i.recordOffer(source, getKind(verified), verified) },
 		})
 	}
 	// A cohort that has certified no batch could not import the fence, and a partition leaves many in that state.
@@ -137,15 +141,26 @@ func (i *importer) pollSource(source *gapSource) {
 	}
 }
 
+// recordOffer keeps a checkpoint that arrives before checkpointImportDelay only while the source seems to have stalled.
+func (i *importer) recordOffer(source *gapSource, kind handover.ImportKind, verified *snapshot.Certificate) {
+	source.offers[kind] = offer{certificate: verified}
+	source.maySeal = source.maySeal || kind == handover.KindSeal || verified.Checkpoint.Timestamp > source.endedAt-stateRetention
+	if source.maySeal && i.now < source.endedAt+checkpointImportDelay {
+		source.offers[handover.KindCheckpoint] = offer{}
+	}
+}
+
 // isBetterOffer reports whether offered should replace the certificate of its kind. A download that
 // makes progress is replaced only if its checkpoint is much older.
 func (i *importer) isBetterOffer(source *gapSource, kind handover.ImportKind, offered *snapshot.Certificate) bool {
 	current := &source.offers[kind]
 	switch {
-	case kind == handover.KindCheckpoint && i.now < source.endedAt+checkpointImportDelay:
+	case kind == handover.KindCheckpoint && source.maySeal && i.now < source.endedAt+checkpointImportDelay:
 		return false
 	case current.certificate == nil:
 		return true
+	case kind == handover.KindCheckpoint && i.now < source.endedAt+stalledImportDelay:
+		return offered.Checkpoint.Timestamp > current.certificate.Checkpoint.Timestamp
 	case current.isStalled:
 		return offered.Checkpoint.Inventory != current.certificate.Checkpoint.Inventory
 	}
@@ -175,7 +190,7 @@ func (i *importer) isNeeded(source *gapSource, kind handover.ImportKind) bool {
 	case kind == handover.KindAncestry:
 		return !source.IsExpanded && i.now >= source.endedAt+ancestryImportDelay
 	case kind == handover.KindCheckpoint:
-		return offered != nil && !inheritance.HasImportSince(source.Source, kind, offered.Checkpoint.Timestamp)
+		return offered != nil && i.awaitTime(source.endedAt+stalledImportDelay) && !inheritance.HasImportSince(source.Source, kind, offered.Checkpoint.Timestamp)
 	}
 	return offered != nil && !inheritance.HasImportSince(source.Source, kind, 0)
 }
