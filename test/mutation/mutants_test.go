@@ -33,9 +33,9 @@ func listMutants() []mutant {
 				if hasTimedOut, ok := ctx.Value("hasTimedOut").(*bool); ok && len(e.pending) > 0 {
 					*hasTimedOut = !e.pending[0].dueAt.After(result.attempt.startedAt)
 				}`),
-			overlay.ReplaceText(seekerPath, "l.fetchRecords(ctx, s.fetcher, missing, failures)", `
+			overlay.ReplaceText(seekerPath, "l.fetchRecords(ctx, s, missing, failures)", `
 				var hasTimedOut bool
-				l.fetchRecords(context.WithValue(ctx, "hasTimedOut", &hasTimedOut), s.fetcher, missing, failures)
+				l.fetchRecords(context.WithValue(ctx, "hasTimedOut", &hasTimedOut), s, missing, failures)
 				if hasTimedOut {
 					l.query.Seed = sampling.NewSeed()
 					l.sampler = sampling.NewSampler(l.query, l.pinned.Pin.ListShardCounts())
