@@ -45,8 +45,17 @@ type topicHints struct {
 	resampleCount int
 }
 
+// listReplicas returns a new slice without duplicates.
 func (h *topicHints) listReplicas() []netip.AddrPort {
-	return appendDistinct(appendDistinct(h.retained, h.proven), h.replicas.Addresses)
+	replicas := append(make([]netip.AddrPort, 0, len(h.retained)+len(h.proven)+len(h.replicas.Addresses)), h.retained...)
+	for _, added := range [...][]netip.AddrPort{h.proven, h.replicas.Addresses} {
+		for _, address := range added {
+			if !slices.Contains(replicas, address) {
+				replicas = append(replicas, address)
+			}
+		}
+	}
+	return replicas
 }
 
 func (h *topicHints) needsSample() bool {

@@ -40,6 +40,8 @@ type route struct {
 	// The topic has stripes of stripeDepth. The holders and the hints are limited to stripe.
 	stripeDepth uint8
 	stripe      epoch.StripePrefix
+	// getStripeLists is set by cacheStripeLists.
+	getStripeLists func() []stripeLists
 
 	members, successorMembers []netip.AddrPort
 	// sharedServers are near, and hold every unsplit topic of a shared stripe. They precede the holders.
@@ -77,12 +79,11 @@ func (c *Client) planRouteUnder(header *epoch.HeaderView, topic record.TopicID) 
 		r.sharedServers = c.listSharedServers(r)
 		c.addSharedHolders(r)
 	}
-	if r.isSplit {
-		r.holders = slices.Clone(r.hints.listReplicas())
-	} else {
-		r.holders = slices.Concat(r.hints.listReplicas(), r.members)
+	if r.holders = r.hints.listReplicas(); !r.isSplit {
+		r.holders = append(r.holders, r.members...)
 	}
 	resolver.ShuffleAddresses(r.holders)
+	r.cacheStripeLists()
 	return r
 }
 

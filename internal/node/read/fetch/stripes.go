@@ -99,31 +99,6 @@ func (c *Client) hasOutdatedStripes(r *route) bool {
 	return active != nil && resolver.GetStripeDepth(active, r.topic) == r.stripeDepth
 }
 
-// selectStripe returns the part of r that serves stripe. r must be that of a whole topic.
-func (r *route) selectStripe(stripe epoch.StripePrefix) *route {
-	if stripe.Depth == 0 {
-		return r
-	}
-	selected, stripes := *r, r.hints.stripes
-	selected.stripe, selected.holders = stripe, stripes.selectServers(r.holders, stripe)
-	hints := &selected.hints
-	hints.retained, hints.proven = stripes.selectServers(hints.retained, stripe), stripes.selectServers(hints.proven, stripe)
-	hints.replicas.Addresses = stripes.selectServers(hints.replicas.Addresses, stripe)
-	return &selected
-}
-
-// listStripeRoutes returns selectStripe for each stripe of r, or only r if it has no further stripes.
-func (r *route) listStripeRoutes() []*route {
-	if r.stripe.Depth == r.stripeDepth {
-		return []*route{r}
-	}
-	routes := make([]*route, 1<<r.stripeDepth)
-	for index := range routes {
-		routes[index] = r.selectStripe(epoch.StripePrefix{Depth: r.stripeDepth, Index: uint8(index)})
-	}
-	return routes
-}
-
 // planShardRoute returns the route to the holders of pin.Shards[shard].
 func (c *Client) planShardRoute(pin *Pin, shard int) *route {
 	return c.planRouteUnder(pin.Header, pin.Topic).selectShard(pin, shard)
