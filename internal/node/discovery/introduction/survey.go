@@ -172,8 +172,9 @@ func (s *Server) listStripeServers(set *resolver.ReplicaSet, region int, surveye
 	}
 	candidates := set.GetCandidates(s.config.Resolver.Lists(), region, 0, max(surveyed.replicaCount, set.ReserveCount))
 	prefix := candidates[:min(len(candidates), max(surveyed.replicaCount, set.BaseCount))]
-	for index := range 1 << set.Depth {
-		stripe := epoch.GetCandidateStripe(index, set.Depth)
+	depth := s.config.Resolver.SelectReferralDepth(set)
+	for index := range 1 << depth {
+		stripe := epoch.GetCandidateStripe(index, depth)
 		running := slices.DeleteFunc(slices.Clone(resolver.SelectStripe(candidates, stripe)), func(replica netip.AddrPort) bool { return !isRunning[replica] })
 		if len(running) == 0 {
 			running = resolver.SelectStripe(prefix, stripe)

@@ -224,15 +224,15 @@ func (s *ReplicaSet) FetchCandidates(ctx context.Context, cache *replicalist.Cac
 	return s.GetCandidates(cache, region, start, end), err
 }
 
-// SampleAllRegions returns equally many cached candidates of each region, from its base replicas or its first minCount candidates. They are interleaved.
-func (s *ReplicaSet) SampleAllRegions(cache *replicalist.Cache, minCount int) ReplicaSample {
+// SampleAllRegions returns equally many cached candidates of each region, from its base replicas or its first minCount candidates. They are interleaved at depth.
+func (s *ReplicaSet) SampleAllRegions(cache *replicalist.Cache, minCount int, depth uint8) ReplicaSample {
 	sample, regionCount := ReplicaSample{Count: min(max(minCount, s.BaseCount), s.GetMaxLength())}, s.CountRegions()
-	lengthPerRegion := (CountReferrals(s.Depth)>>s.Depth + regionCount - 1) / regionCount << s.Depth
+	lengthPerRegion := (CountReferrals(depth)>>depth + regionCount - 1) / regionCount << depth
 	for _, region := range s.ListRegions(-1) {
-		referrals := SampleReferrals(s.GetCandidates(cache, region, 0, sample.Count), 1, s.Depth)
-		sample.Addresses = append(sample.Addresses, referrals[:min(len(referrals)>>s.Depth<<s.Depth, lengthPerRegion)]...)
+		referrals := SampleReferrals(s.GetCandidates(cache, region, 0, sample.Count), 1, depth)
+		sample.Addresses = append(sample.Addresses, referrals[:min(len(referrals)>>depth<<depth, lengthPerRegion)]...)
 	}
-	if sample.Addresses = SampleReferrals(sample.Addresses, 1, s.Depth); len(sample.Addresses) == 0 {
+	if sample.Addresses = SampleReferrals(sample.Addresses, 1, depth); len(sample.Addresses) == 0 {
 		return ReplicaSample{}
 	}
 	return sample
@@ -242,7 +242,7 @@ func (s *ReplicaSet) SampleAllRegions(cache *replicalist.Cache, minCount int) Re
 // It returns none unless the pages of the lists are cached or, without lists, the root cohort's descriptor.
 func (r *Resolver) SampleCachedReplicas(header epoch.TopicReader, topic record.TopicID, minCount int) ReplicaSample {
 	if set := FindReplicaSet(header, topic); set != nil {
-		return set.SampleAllRegions(r.lists, minCount)
+		return set.SampleAllRegions(r.lists, minCount, r.SelectReferralDepth(set))
 	}
 	if cohort := r.FindCachedCohort(header.FindRootCohort(topic)); cohort != nil {
 		return SampleReplicas(header, cohort, topic, minCount)

@@ -22,6 +22,28 @@ func GetStripeDepth(header epoch.TopicReader, topic record.TopicID) uint8 {
 	return 0
 }
 
+// FindStripeDepth returns the depth by which a client divides topic: that of the latest header, unless that no longer splits the topic.
+// The replicas then keep their stripes until the handover.
+func (r *Resolver) FindStripeDepth(topic record.TopicID) uint8 {
+	view := r.GetLatestView()
+	if view == nil {
+		return 0
+	}
+	if !view.IsSplit(topic) {
+		view = r.FindReadView(topic, r.now())
+	}
+	return GetStripeDepth(view, topic)
+}
+
+// SelectReferralDepth returns the depth at which a message interleaves the candidates of set, which can be nil. Around a handover, set
+// is older than the header by which the recipient reads them. An interleaved order is also correct for every smaller depth.
+func (r *Resolver) SelectReferralDepth(set *ReplicaSet) uint8 {
+	if set == nil || set.Stripe.IsShared {
+		return 0
+	}
+	return max(set.Depth, r.FindStripeDepth(set.Stripe.Topic))
+}
+
 // CountReferrals returns the most replicas that one message names for a topic whose stripes have depth.
 func CountReferrals(depth uint8) int { return max(message.MaxReferralCount, referralsPerStripe<<depth) }
 
@@ -74,8 +96,8 @@ func MapStripes(interleaved []netip.AddrPort, depth uint8) map[netip.AddrPort]ep
 // ParseReplicas returns the replicas of topic that sender reported. Call it after the headers of the same response are cached.
 func (r *Resolver) ParseReplicas(sender netip.AddrPort, topic record.TopicID, referrals *message.Referrals) ReplicaSample {
 	sample := ReplicaSample{Count: min(int(referrals.ReplicaCount), epoch.MaxReplicaPoolSize)}
-	if latest := r.GetLatestView(); latest != nil && len(referrals.Replicas) > 0 {
-		depth := GetStripeDepth(latest, topic)
+	if r.GetLatestView() != nil && len(referrals.Replicas) > 0 {
+		depth := r.FindStripeDepth(topic)
 		reported := referrals.Replicas[:min(len(referrals.Replicas), CountReferrals(depth))]
 		sample.Addresses, sample.Stripes = FilterHints(sender, reported, len(reported)), MapStripes(reported, depth)
 	}

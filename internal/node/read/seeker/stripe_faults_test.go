@@ -1,11 +1,15 @@
 package seeker_test
 
 import (
+	"net/netip"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/node/read/seeker"
+	"example.com/cohortnet/internal/testing/netem"
 	"example.com/cohortnet/internal/testing/testnet/linknet"
 	"example.com/cohortnet/internal/testing/testnet/readnet"
 )
@@ -52,5 +56,46 @@ func TestStripesThatFeignLoadCannotUseUpTheTimeout(t *testing.T) {
 			time.Sleep(2 * time.Second)
 			requireSample(t, client, network.Topic, seeker.SampleOptions{Count: 50}, 50)
 		}
+	})
+}
+
+// Until the successor of the root cohort serves, servers list their candidates under the earlier header.
+func TestReferralsFollowASplitThatComesWithARotation(t *testing.T) {
+	runOnNetwork(t, newStripedOptions(1), func(t *testing.T, network *readnet.Network) {
+		network.SetStripes(readnet.Stripes{Depth: 2, Widening: 1})
+		network.AnnounceEpoch(2, 20*time.Second)
+		time.Sleep(2 * time.Second)
+		requireInterleaved := func(source string, replicas []netip.AddrPort) {
+			for index, replica := range replicas {
+				if candidate := int(replica.Port() - linknet.GetAddress(readnet.MemberCount).Port()); candidate%4 != index%4 {
+					t.Errorf("source=%s: candidate=%d has index=%d, which belongs to another stripe", source, candidate, index)
+					return
+				}
+			}
+			if len(replicas) < 4 {
+				t.Fatalf("source=%s: replicaCount=%d, expected one in each stripe", source, len(replicas))
+			}
+		}
+		cache := network.NewSeeker().Fetcher().Config().Resolver
+		query := &message.PinRequest{Topic: network.Topic, NeedsReplicas: true, Padding: cache.PrependHeaderQuery(nil)}
+		response, err := rpc.Pin.Call(t.Context(), network.GetPeerClient(0), linknet.GetAddress(readnet.MemberCount), query)
+		if err != nil {
+			t.Fatal(err)
+		}
+		requireInterleaved("pin", response.Referrals.Replicas)
+		located, err := cache.LocateTopic(t.Context(), network.Topic, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		requireInterleaved("location", located.Addresses)
+		var introduced atomic.Pointer[message.Introduction]
+		network.InterceptAuthorities(func(_ int, request, response []byte) []byte {
+			if introduction, err := rpc.Introduce.DecodeResponse(response); rpc.Introduce.Matches(request) && err == nil {
+				introduced.Store(introduction)
+			}
+			return response
+		})
+		requireSample(t, network.NewClockedSeeker(0, netem.AccessLink{}, 0).Seeker, network.Topic, seeker.SampleOptions{Count: 50}, 50)
+		requireInterleaved("introduction", introduced.Load().Servers)
 	})
 }

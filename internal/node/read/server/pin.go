@@ -219,7 +219,7 @@ func (s *Service) attachReferrals(view *topicView, request *message.PinRequest, 
 	}
 	if view.isExhausted && !response.ServesRecords && rand.IntN(2) == 0 {
 		if others := s.drawSpillover(view.list); len(others) > 0 {
-			referrals.Replicas, referrals.ReplicaCount = resolver.SampleReferrals(others, 1, view.list.getDepth()), uint16(len(others))
+			referrals.Replicas, referrals.ReplicaCount = resolver.SampleReferrals(others, 1, cache.SelectReferralDepth(view.list.set)), uint16(len(others))
 			return
 		}
 	}
@@ -232,6 +232,6 @@ func (s *Service) attachReferrals(view *topicView, request *message.PinRequest, 
 	referrals.ReplicaCount = uint16(replicaCount)
 	hasChanged := 8*max(replicaCount-int(request.ReplicaCount), int(request.ReplicaCount)-replicaCount) > replicaCount
 	if replicaCount > 0 && (request.NeedsReplicas || hasChanged || hasOtherStripes || !response.ServesRecords || view.isRetired) {
-		referrals.Replicas = view.list.sampleReferrals(view.replicas)
+		referrals.Replicas = resolver.SampleReferrals(view.replicas, view.list.stride, cache.SelectReferralDepth(view.list.set))
 	}
 }

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"net/netip"
 	"time"
 
 	"example.com/cohortnet/internal/format/epoch"
@@ -43,11 +42,6 @@ func (l *candidateList) getHeldStripe(header *epoch.Header, topic record.TopicID
 		return l.getOwnStripe().Truncate(set.GetHeldDepth())
 	}
 	return epoch.StripePrefix{}
-}
-
-// sampleReferrals returns message.Referrals.Replicas for replicas, which are a prefix of l.
-func (l *candidateList) sampleReferrals(replicas []netip.AddrPort) []netip.AddrPort {
-	return resolver.SampleReferrals(replicas, l.stride, l.getDepth())
 }
 
 // selectStripe returns the stripe that the replica holds now, on its way to that of placement. It requires Service.mutex.
