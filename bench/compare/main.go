@@ -1,5 +1,5 @@
 // Command compare runs one scenario on cohortnet and on go-libp2p-kad-dht, one after the
-// other, and prints their figures side by side. docs/comparison.md describes the method.
+// other, and prints their figures side by side. bench/compare/README.md describes the method.
 package main
 
 import (

@@ -17,7 +17,7 @@ They were counted on real processes, and reproduced with a model of CPU time in 
 A coordinator whose own timers run late, in a cohort that misses slots, runs serial rounds (`seat/congestion.go`). A stall counts from the arrival of the last certificate.
 
 **The flag keeps its guarantee,** because no rule of voting, of the flag or of escalation changed. The fix only decides when an honest coordinator proposes, and how much.
-The argument in docs/writes.md already assumes that no coordinator saves the write.
+The argument in spec/writes.md already assumes that no coordinator saves the write.
 
 **Cost.** Serial rounds save at most one batch per slot, unless they are fast. They have no backups, and a liar at rank 0 can take four slots. With 20% active liars on a busy simulated machine,
 44 of 200 seeds had a failed lookup or a late receipt, and 54 before.

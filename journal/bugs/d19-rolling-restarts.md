@@ -34,7 +34,7 @@ The 5 refusals followed a batch whose last members timed out after 27 s, in a co
 
 ## Fix
 
-A stopping member [abstains in a trial slot](../../docs/protocol.md#shutdown), and stops once its cohorts certify that slot. This measures the margin, whatever consumes it. The abstention also
+A stopping member [abstains in a trial slot](../../spec/protocol.md#shutdown), and stops once its cohorts certify that slot. This measures the margin, whatever consumes it. The abstention also
 logs a watermark. No replicated rule changes, so it works in version 3 and beside older peers, which just stop without a trial.
 
 | Option | Verdict |

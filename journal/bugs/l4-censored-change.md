@@ -52,7 +52,7 @@ So the withdrawal may have a fix, and in the pool's model the objection to due w
 and stay until a quorum has them, seals and restarts that account for them, and a rule for members of version 2, which ignore them. Those parts were not built, nor was
 the load of 160 calls for each late withdrawal measured. In both open cases the caller gets `not_saved`, so no confirmed write is lost.
 
-This is no proof that every design for the members fails. Renewals that are due by their expiry, or a smaller `cohort_capacity` with shorter timers, might work. Both change the argument for the flag in docs/writes.md.
+This is no proof that every design for the members fails. Renewals that are due by their expiry, or a smaller `cohort_capacity` with shorter timers, might work. Both change the argument for the flag in spec/writes.md.
 
 **Cost.** If a cohort saves renewals but not an acknowledged change for over 60 s, its lookups are partial from the lapse, where they were complete with the old record.
 Honest but slow members showed no such cost: 120 simulation seeds with leases of 90 s and six overloads, congestions or slow disks each had the same recovery times

@@ -4,7 +4,7 @@
 // Where the two systems cannot be treated alike, the choice favors Kademlia: routing tables
 // start converged and are never refreshed, connections are never trimmed, records are neither
 // renewed nor written to disk, returning seekers are serving peers with open connections, and
-// liars answer promptly. docs/comparison.md gives the reasons.
+// liars answer promptly. bench/compare/README.md gives the reasons.
 package kademlia
 
 import (

@@ -4,7 +4,7 @@
 // Messages of up to 64 KiB travel as handshake-free datagrams with Reed-Solomon
 // parity, so that a call to a peer without a connection takes one round trip.
 // Larger messages use QUIC streams on the same socket. packet.go specifies the
-// datagram format, and docs/transport.md the protocol and its limits.
+// datagram format, and spec/transport.md the protocol and its limits.
 //
 // The transport authenticates nobody and promises no confidentiality: every
 // message must prove itself. It does validate addresses: until a source has

@@ -18,7 +18,7 @@ import (
 // Behavior names one way of lying, in every role to which it applies.
 type Behavior string
 
-// The behaviors. docs/adversaries.md describes each by role.
+// The behaviors. internal/testing/adversary/README.md describes each by role.
 const (
 	Silent               Behavior = "silent"
 	Delay                Behavior = "delay"

@@ -3,7 +3,7 @@
 //
 // It imports no protocol package: it parses records from their documented
 // layout, verifies signatures with crypto/ed25519 and computes prefixes itself.
-// docs/verification.md maps each promise to its check.
+// internal/testing/checker/README.md maps each promise to its check.
 //
 // A check has three steps, which Check runs in one call. For a run on many
 // hosts, the second step runs on each host over its own files:

@@ -1,6 +1,6 @@
 // Package scenario defines the JSON description of a test run, and expands it into a schedule of
 // peers, registrations and open-loop lookups. The schedule is a pure function of the scenario, so
-// processes on different hosts compute it independently. docs/scenarios.md documents the format.
+// processes on different hosts compute it independently. scenarios/README.md documents the format.
 //
 // Every time in a scenario or a schedule is an offset from the start of the measured interval.
 // The setup phases have negative offsets:

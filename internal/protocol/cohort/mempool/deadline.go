@@ -13,7 +13,7 @@ const (
 )
 
 // getDeadline returns the first timestamp at which a checkpoint is incomplete if it has stored, which can be nil, for
-// the waiting provider of r. It is never if no timer is for a later lease. docs/writes.md proves that it is early enough.
+// the waiting provider of r. It is never if no timer is for a later lease. spec/writes.md proves that it is early enough.
 func (p *Pool) getDeadline(r *registration, stored *snapshot.Entry, timestamp int64) int64 {
 	expiresAt := p.getTimerExpiry(r, stored, timestamp)
 	if p.findOverdueIssueTime(r, timestamp) > getIssueTime(stored) {
