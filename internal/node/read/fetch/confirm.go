@@ -68,6 +68,9 @@ func (s *pinSearch) requestBallots(r *route, count int, isExtra bool) {
 
 // selectVoters returns the servers that requestBallots asks, and makes s.tally expect their answers.
 func (s *pinSearch) selectVoters(r *route, count int, isExtra bool) (asked []netip.AddrPort) {
+	if s.isConfirmedInStripe(r.stripe) {
+		return nil
+	}
 	c, tier := s.client, newRankedTier(r.hints.listReplicas(), 0)
 	var selected []netip.AddrPort
 	for len(selected) < count {
@@ -83,6 +86,15 @@ func (s *pinSearch) selectVoters(r *route, count int, isExtra bool) (asked []net
 		}
 	}
 	return asked
+}
+
+// isConfirmedInStripe reports whether the holders of the last unconfirmed offer lead in stripe, which then needs no further ballots.
+func (s *pinSearch) isConfirmedInStripe(stripe epoch.StripePrefix) bool {
+	if stripe.Depth == 0 || len(s.unconfirmed) == 0 {
+		return false
+	}
+	margins := s.tally.countVotes(s.unconfirmed[len(s.unconfirmed)-1].VersionID).stripeMargins
+	return len(margins) == 1<<stripe.Depth && margins[stripe.Index] > 0
 }
 
 func (s *pinSearch) sendBallotRequests(r *route, asked []netip.AddrPort) {

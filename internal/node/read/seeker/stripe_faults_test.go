@@ -99,3 +99,37 @@ func TestReferralsFollowASplitThatComesWithARotation(t *testing.T) {
 		requireInterleaved("introduction", introduced.Load().Servers)
 	})
 }
+
+// All replicas of one stripe deny every version.
+func TestDenialsInOneStripeAddNoBallotsInTheOthers(t *testing.T) {
+	const lookupCount, honestStripeCount, maxBallotsPerStripe = 10, 3, 4
+	options := newStripedOptions(2)
+	options.PoolSize, options.Links = 64, &readnet.Links{RoundTrips: [][]time.Duration{{20 * time.Millisecond}}}
+	runOnNetwork(t, options, func(t *testing.T, network *readnet.Network) {
+		client := network.NewSeeker()
+		for range 3 {
+			requireSample(t, client, network.Topic, seeker.SampleOptions{Count: 50}, 50)
+			time.Sleep(2 * time.Second)
+		}
+		var ballotCount atomic.Int32
+		network.Intercept(func(peerIndex int, request, response []byte) []byte {
+			list, err := rpc.ListVersions.DecodeResponse(response)
+			if !rpc.ListVersions.Matches(request) || err != nil {
+				return response
+			}
+			if (peerIndex-readnet.MemberCount)%4 == 1 {
+				list.Versions = []message.VersionID{{}}
+			} else {
+				ballotCount.Add(1)
+			}
+			return rpc.ListVersions.EncodeResponse(list)
+		})
+		for range lookupCount {
+			requireSample(t, client, network.Topic, seeker.SampleOptions{Count: 50}, 50)
+			time.Sleep(2 * time.Second)
+		}
+		if t.Logf("ballotCount=%d", ballotCount.Load()); ballotCount.Load() > lookupCount*honestStripeCount*maxBallotsPerStripe {
+			t.Errorf("expected at most %d ballots per lookup and honest stripe", maxBallotsPerStripe)
+		}
+	})
+}
