@@ -73,7 +73,7 @@ func (c *Client) planRouteUnder(header *epoch.HeaderView, topic record.TopicID) 
 	if c.config.Options.Route == RouteReplica {
 		r.replicaSet = resolver.FindReplicaSet(header, topic)
 		if r.isSplit {
-			r.stripeDepth = resolver.GetStripeDepth(cache.GetLatestView(), topic)
+			r.stripeDepth = cache.FindStripeDepth(topic)
 		}
 		r.hints = c.loadHints(r)
 		r.sharedServers = c.listSharedServers(r)

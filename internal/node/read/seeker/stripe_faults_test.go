@@ -133,3 +133,18 @@ func TestDenialsInOneStripeAddNoBallotsInTheOthers(t *testing.T) {
 		}
 	})
 }
+
+// The announced header has no stripes, but the replicas hold only theirs until it activates.
+func TestStripesServeUntilTheirTopicIsUnsplit(t *testing.T) {
+	runOnNetwork(t, newStripedOptions(2), func(t *testing.T, network *readnet.Network) {
+		takeCounts, client := countReads(network, nil), network.NewSeeker()
+		requireSample(t, client, network.Topic, seeker.SampleOptions{Count: 50}, 50)
+		network.AnnounceEpoch(0, 20*time.Second)
+		for range 4 {
+			time.Sleep(2 * time.Second)
+			requireSample(t, client, network.Topic, seeker.SampleOptions{Count: 50}, 50)
+			requireSample(t, network.NewSeeker(), network.Topic, seeker.SampleOptions{Count: 50}, 50)
+		}
+		requireOnlyReplicaReads(t, "announcement", takeCounts())
+	})
+}
