@@ -1,4 +1,4 @@
-# Prometheus rules for authorities that run with --metrics-listen. docs/operations.md says what to do.
+# Prometheus rules for authorities that run with --metrics-listen. docs/recovery.md says what to do.
 groups:
   - name: cohortnet-cohorts
     rules:
