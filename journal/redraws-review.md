@@ -1,6 +1,6 @@
 # Review of the write path around redraws
 
-We read the providers' outage rules, the seal in a reply, the new round rules, the prefetch and the cofactorless kernel against [the flag's argument](../docs/writes.md#the-flag).
+We read the providers' outage rules, the seal in a reply, the new round rules, the prefetch and the cofactorless kernel against [the flag's argument](../spec/writes.md#the-flag).
 Each fix has a test that failed before it. The provider's tests assert its calls, and the exclusion follows from the flag's argument: none of them runs the members.
 
 ## Fixed

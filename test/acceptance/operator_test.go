@@ -29,7 +29,7 @@ type service struct {
 	inUse sync.RWMutex
 }
 
-// operatedNetwork is built and changed with the commands of docs/operations.md. Every node provides hotTopic.
+// operatedNetwork is built as in docs/operations.md, and changed as in docs/governance.md. Every node provides hotTopic.
 type operatedNetwork struct {
 	devnet
 	t           *testing.T
