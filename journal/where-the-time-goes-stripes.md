@@ -54,3 +54,7 @@ Three things stand in the way:
 3. **CPU time.** The network takes about 155 of 496 cores without a lookup, tunnels included, and about 24 ms per further lookup. That leaves no room for 12,500 lookups/s.
 
 **A wrong guess:** we expected the topic's size per replica to be the cause, and stripes to remove it. No model in virtual time had shown the collapse, before or after them.
+
+## A second run
+
+Question: after the fixes that this run led to, does a striped topic serve a rising load, keep its goodput without spare CPU time, and recover? The remaining budget covers 80 machines, which `meshwork-recovery` is sized for.
