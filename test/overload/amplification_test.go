@@ -23,6 +23,21 @@ type lookupCost struct {
 
 func (c lookupCost) countDatagrams() float64 { return c.sentCount + c.receivedCount }
 
+// addCost adds weight times other to c.
+func (c *lookupCost) addCost(other lookupCost, weight float64) {
+	c.completeShare += weight * other.completeShare
+	c.sentCount += weight * other.sentCount
+	c.receivedCount += weight * other.receivedCount
+	c.retransmissionCount += weight * other.retransmissionCount
+	c.byteCount += weight * other.byteCount
+	if c.requestCounts == nil {
+		c.requestCounts = map[string]float64{}
+	}
+	for name, count := range other.requestCounts {
+		c.requestCounts[name] += weight * count
+	}
+}
+
 func (c lookupCost) String() string {
 	return fmt.Sprintf("completeShare=%.2f datagramCount=%.1f sentCount=%.1f retransmissionCount=%.1f byteCount=%.0f requestCounts=%v",
 		c.completeShare, c.countDatagrams(), c.sentCount, c.retransmissionCount, c.byteCount, c.requestCounts)
@@ -99,11 +114,14 @@ func TestFailingLookupCostsAboutAsMuchAsSuccessfulOne(t *testing.T) {
 		isPartitioned bool
 		// maxFactor bounds the datagrams, as a multiple of those of a lookup in a healthy network.
 		maxFactor, expectedCompleteShare float64
+		// networkCount, if above 1, is the number of networks whose costs are averaged: a power of 2, so that shares stay exact.
+		// With silent records, the factor of a single network is 1.89 with a standard deviation of 0.07.
+		networkCount int
 	}{
 		"silent":              {rewrite: replaceResponses(matchesAll, nil), maxFactor: 1},
-		"records silent":      {rewrite: replaceResponses(rpc.FetchRanks.Matches, nil), maxFactor: 2},
+		"records silent":      {rewrite: replaceResponses(rpc.FetchRanks.Matches, nil), maxFactor: 2, networkCount: 16},
 		"overloaded":          {rewrite: replaceResponses(matchesAll, rpc.EncodeError(rpc.ErrOverloaded)), maxFactor: 1.2},
-		"records overloaded":  {rewrite: replaceResponses(rpc.FetchRanks.Matches, rpc.EncodeError(rpc.ErrOverloaded)), maxFactor: 1.3},
+		"records overloaded":  {rewrite: replaceResponses(rpc.FetchRanks.Matches, rpc.EncodeError(rpc.ErrOverloaded)), maxFactor: 1.3, networkCount: 4},
 		"unavailable":         {rewrite: replaceResponses(matchesAll, rpc.EncodeError(rpc.ErrUnavailable)), maxFactor: 1.7},
 		"records unavailable": {rewrite: replaceResponses(rpc.FetchRanks.Matches, rpc.EncodeError(rpc.ErrUnavailable)), maxFactor: 1.7},
 		"responses lost":      {isPartitioned: true, maxFactor: 1},
@@ -114,39 +132,44 @@ func TestFailingLookupCostsAboutAsMuchAsSuccessfulOne(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
-				links := readnet.NewRegions()
-				network := readnet.Start(t, readnet.Options{ProviderCount: 600, Depth: 2, CohortSize: cohortSize, PoolSize: poolSize, Links: links})
-				seekers := network.NewLinkedSeekers(seekerCount, len(links.RoundTrips))
-				measureLookupCost(network, seekers, nil)
-				measureLookupCost(network, seekers, nil)
-				healthy := measureLookupCost(network, seekers, nil)
+			var healthy, failing, recovered lookupCost
+			networkCount := max(test.networkCount, 1)
+			weight := 1 / float64(networkCount)
+			for range networkCount {
+				synctest.Test(t, func(t *testing.T) {
+					links := readnet.NewRegions()
+					network := readnet.Start(t, readnet.Options{ProviderCount: 600, Depth: 2, CohortSize: cohortSize, PoolSize: poolSize, Links: links})
+					seekers := network.NewLinkedSeekers(seekerCount, len(links.RoundTrips))
+					measureLookupCost(network, seekers, nil)
+					measureLookupCost(network, seekers, nil)
+					healthy.addCost(measureLookupCost(network, seekers, nil), weight)
 
-				network.SetCondition(test.condition)
-				network.GetEmulator().SetPartition(func(_, to netip.AddrPort) bool {
-					return test.isPartitioned && to.Addr() != linknet.GetAddress(0).Addr() // All servers share one host.
+					network.SetCondition(test.condition)
+					network.GetEmulator().SetPartition(func(_, to netip.AddrPort) bool {
+						return test.isPartitioned && to.Addr() != linknet.GetAddress(0).Addr() // All servers share one host.
+					})
+					time.Sleep(visibilityBound)
+					failing.addCost(measureLookupCost(network, seekers, test.rewrite), weight)
+					network.SetCondition(readnet.Condition{})
+					network.GetEmulator().SetPartition(nil)
+					time.Sleep(visibilityBound)
+					recovered.addCost(measureLookupCost(network, seekers, nil), weight)
 				})
-				time.Sleep(visibilityBound)
-				failing := measureLookupCost(network, seekers, test.rewrite)
-				network.SetCondition(readnet.Condition{})
-				network.GetEmulator().SetPartition(nil)
-				time.Sleep(visibilityBound)
-				recovered := measureLookupCost(network, seekers, nil)
+			}
 
-				t.Logf("healthy: %v\nfailing: %v\nrecovered: %v", healthy, failing, recovered)
-				if recovered.completeShare != 1 || recovered.countDatagrams() > 1.4*healthy.countDatagrams() {
-					t.Error("expected complete lookups after the failure, with at most 1.4 times the datagrams")
-				}
-				if healthy.completeShare != 1 || failing.completeShare != test.expectedCompleteShare {
-					t.Errorf("expected completeShare=1 and then %v", test.expectedCompleteShare)
-				}
-				if failing.countDatagrams() > test.maxFactor*healthy.countDatagrams() {
-					t.Errorf("expected at most %v times the datagrams", test.maxFactor)
-				}
-				if failing.completeShare == 0 && failing.byteCount > 1.5*healthy.byteCount {
-					t.Error("expected at most 1.5 times the bytes")
-				}
-			})
+			t.Logf("healthy: %v\nfailing: %v\nrecovered: %v", healthy, failing, recovered)
+			if recovered.completeShare != 1 || recovered.countDatagrams() > 1.4*healthy.countDatagrams() {
+				t.Error("expected complete lookups after the failure, with at most 1.4 times the datagrams")
+			}
+			if healthy.completeShare != 1 || failing.completeShare != test.expectedCompleteShare {
+				t.Errorf("expected completeShare=1 and then %v", test.expectedCompleteShare)
+			}
+			if failing.countDatagrams() > test.maxFactor*healthy.countDatagrams() {
+				t.Errorf("expected at most %v times the datagrams", test.maxFactor)
+			}
+			if failing.completeShare == 0 && failing.byteCount > 1.5*healthy.byteCount {
+				t.Error("expected at most 1.5 times the bytes")
+			}
 		})
 	}
 }
