@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/cohortnet/internal/network/transport"
+	"example.com/cohortnet/internal/node/discovery/resolver"
 	"example.com/cohortnet/internal/node/read/sharedstripe"
 )
 
@@ -47,4 +48,13 @@ func (u Usage) FormatSince(earlier Usage, lookupCount int) string {
 	return fmt.Sprintf("per lookup %.1f datagrams and %.0f bytes sent, %.3f certificates verified, %.3f polls, %.3f topic fetches; sharedServerCount=%d; busiest peer %.2f Mbit/s",
 		divide(datagramCount), divide(byteCount), divide(total.VerifiedCount), divide(total.PollCount), divide(total.FetchCount),
 		len(u.replicas), 8e-6*float64(maxByteCount)/u.measuredAt.Sub(earlier.measuredAt).Seconds())
+}
+
+// ListCandidateBytes returns the bytes that each candidate of Network.Topic in region has sent, in the order of their activation.
+func (n *Network) ListCandidateBytes(region int) (byteCounts []int) {
+	set := resolver.FindReplicaSet(n.directory.GetLatestHeader(), n.Topic)
+	for _, address := range set.GetCandidates(n.directory.Lists(), region, 0, set.GetMaxLength()) {
+		byteCounts = append(byteCounts, int(n.endpoints[address.Port()-1].Statistics().SentBytes))
+	}
+	return byteCounts
 }
