@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
@@ -38,12 +38,13 @@ type ServerConfig struct {
 
 // Server is the authority's side of rpc.Introduce. It is safe for concurrent use.
 type Server struct {
-	config      ServerConfig
-	roundTrips  *roundTripTable
-	surveys     *lru.Cache[record.TopicID, topicSurvey]
-	surveyQueue chan record.TopicID
+	config     ServerConfig
+	roundTrips *roundTripTable
+	// surveyDue holds a value after a topicSurvey.isDue has been set.
+	surveyDue chan struct{}
 
-	mutex sync.Mutex
+	mutex   sync.Mutex
+	surveys *simplelru.LRU[record.TopicID, *topicSurvey]
 	// listings has at most one entry per cohort and split topic. It is cleared at expiresAt.
 	listings  map[listingKey]*listing
 	expiresAt time.Time
@@ -74,8 +75,8 @@ type measuredServer struct {
 // NewServer registers the handler on config.Mux. The caller must call Run.
 func NewServer(config ServerConfig) *Server {
 	s := &Server{config: config, roundTrips: newRoundTripTable(config.Client), listings: map[listingKey]*listing{}}
-	s.surveys, _ = lru.New[record.TopicID, topicSurvey](maxSurveyCount) // fails only for a size below 1
-	s.surveyQueue = make(chan record.TopicID, maxSurveyCount)
+	s.surveys, _ = simplelru.NewLRU[record.TopicID, *topicSurvey](maxSurveyCount, nil) // fails only for a size below 1
+	s.surveyDue = make(chan struct{}, 1)
 	rpc.Introduce.Handle(config.Mux, s.handleRequest)
 	return s
 }
@@ -123,6 +124,9 @@ func (s *Server) findListing(topic record.TopicID) *listing {
 	}
 	if s.listings[key] == nil {
 		s.listings[key] = s.buildListing(header, topic)
+	}
+	if len(s.listings[key].regions) > 0 {
+		s.recordRequest(topic)
 	}
 	return s.listings[key]
 }

@@ -23,6 +23,10 @@ const (
 	surveyLifetime = 10 * time.Second
 	// maxSurveyCount topics are surveyed, which takes up to measurementsPerSecond calls.
 	maxSurveyCount = 64
+	// A replica serves firstLookupsPerReplica first lookups per second within the load for which it is provisioned.
+	firstLookupsPerReplica = 1.0
+	// The first 1/parentDivisor of a region's replicas send the updates of all others.
+	parentDivisor = 4
 	// A region gets foreignQuota servers of an introduction if another authority is nearer to it by more than firstReplyMargin.
 	foreignQuota     = 2
 	firstReplyMargin = 16 * time.Millisecond / message.RoundTripUnit
@@ -32,6 +36,8 @@ const (
 type regionSurvey struct {
 	// running holds replicas that had bandwidth to spare, oldest first.
 	running []surveyedReplica
+	// unfit holds the other candidates of the latest survey.
+	unfit []netip.AddrPort
 	// replicaCount is the median of the candidates' counts, and roundTrip that of their round trips.
 	replicaCount int
 	roundTrip    uint8
@@ -42,61 +48,98 @@ type surveyedReplica struct {
 	surveyedAt time.Time
 }
 
-// topicSurvey holds the latest survey of each region of one topic. It is immutable.
+// topicSurvey holds the latest survey of each region of one topic. Server.mutex guards it, but the elements of regions are immutable.
 type topicSurvey struct {
-	regions  []regionSurvey
+	regions []regionSurvey
+	// From renewsAt, a request sets isDue. It stays set until the next survey starts.
 	renewsAt time.Time
+	isDue    bool
+	// requestCount introductions have been requested since countedSince, the start of the latest survey.
+	requestCount int
+	countedSince time.Time
+	// previousRate is that of the requests between the latest two surveys.
+	previousRate float64
 }
 
-func (t *topicSurvey) getRegion(region int) regionSurvey {
-	if region >= len(t.regions) {
+// estimateRequestRate returns the introductions per second.
+func (t *topicSurvey) estimateRequestRate() float64 {
+	return max(t.previousRate, float64(t.requestCount)/max(time.Since(t.countedSince), listingLifetime).Seconds())
+}
+
+func getRegionSurvey(regions []regionSurvey, region int) regionSurvey {
+	if region >= len(regions) {
 		return regionSurvey{}
 	}
-	return t.regions[region]
+	return regions[region]
 }
 
-// requestSurvey returns the latest survey of topic, which can be empty, and queues another if that is due. It requires s.mutex.
-func (s *Server) requestSurvey(topic record.TopicID) topicSurvey {
-	survey, _ := s.surveys.Get(topic)
-	if now := time.Now(); now.After(survey.renewsAt) {
+// recordRequest counts one introduction to topic, and makes its next survey due. It requires s.mutex.
+func (s *Server) recordRequest(topic record.TopicID) {
+	survey, isKnown := s.surveys.Get(topic)
+	if !isKnown {
+		survey = &topicSurvey{countedSince: time.Now()}
+		s.surveys.Add(topic, survey)
+	}
+	if survey.requestCount++; !survey.isDue && !time.Now().Before(survey.renewsAt) {
+		survey.isDue = true
 		select {
-		case s.surveyQueue <- topic:
-			s.surveys.Add(topic, topicSurvey{survey.regions, now.Add(surveyLifetime)})
-		default: // The next request queues it.
+		case s.surveyDue <- struct{}{}:
+		default:
 		}
 	}
-	return survey
+}
+
+// takeDueSurvey returns the due topic with the most requests since its last survey, or a nil survey. In the order
+// of arrival, a hot topic would wait for all other split topics, each of which takes a second or more.
+func (s *Server) takeDueSurvey() (topic record.TopicID, survey *topicSurvey) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, key := range s.surveys.Keys() {
+		if candidate, _ := s.surveys.Peek(key); candidate.isDue && (survey == nil || candidate.requestCount > survey.requestCount) {
+			topic, survey = key, candidate
+		}
+	}
+	if survey != nil {
+		survey.previousRate = 0
+		*survey = topicSurvey{regions: survey.regions, previousRate: survey.estimateRequestRate(), renewsAt: time.Now().Add(surveyLifetime), countedSince: time.Now()}
+	}
+	return topic, survey
 }
 
 // runSurveys returns after ctx has ended.
 func (s *Server) runSurveys(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case topic := <-s.surveyQueue:
-			s.surveyTopic(ctx, topic)
+	for ctx.Err() == nil {
+		topic, survey := s.takeDueSurvey()
+		if survey == nil {
+			select {
+			case <-ctx.Done():
+			case <-s.surveyDue:
+			}
+		} else if regions := s.surveyTopic(ctx, topic, survey.regions); regions != nil { // Only this goroutine modifies survey.regions.
+			s.mutex.Lock()
+			survey.regions, survey.renewsAt, survey.isDue = regions, time.Now().Add(surveyInterval), false
+			s.mutex.Unlock()
 		}
 	}
 }
 
-func (s *Server) surveyTopic(ctx context.Context, topic record.TopicID) {
+// surveyTopic returns the successors of previous, or nil if topic has no lists.
+func (s *Server) surveyTopic(ctx context.Context, topic record.TopicID, previous []regionSurvey) []regionSurvey {
 	header := s.config.Resolver.FindReadHeader(epoch.GetRootShard(topic), s.config.Now().UnixMilli())
 	if header == nil {
-		return
+		return nil
 	}
 	set := resolver.FindReplicaSet(header, topic)
 	if set == nil {
-		return
+		return nil
 	}
-	previous, _ := s.surveys.Peek(topic)
 	regions := make([]regionSurvey, len(set.Lists))
 	var surveys sync.WaitGroup
 	for _, region := range set.ListRegions(-1) {
-		candidates := set.GetCandidates(s.config.Resolver.Lists(), region, 0, max(previous.getRegion(region).replicaCount, set.ReserveCount))
+		candidates := set.GetCandidates(s.config.Resolver.Lists(), region, 0, max(getRegionSurvey(previous, region).replicaCount, set.ReserveCount))
 		if candidates = resolver.SampleAddresses(candidates, surveyedCount); s.roundTrips.limiter.WaitN(ctx, len(candidates)) == nil {
 			surveys.Go(func() {
-				survey := s.surveyRegion(ctx, topic, candidates, previous.getRegion(region))
+				survey := s.surveyRegion(ctx, topic, candidates, getRegionSurvey(previous, region))
 				// Beyond the prefix, mostly liars claim to run.
 				prefix := set.GetCandidates(s.config.Resolver.Lists(), region, 0, max(survey.replicaCount, set.ReserveCount))
 				survey.running = slices.DeleteFunc(survey.running, func(replica surveyedReplica) bool { return !slices.Contains(prefix, replica.address) })
@@ -105,7 +148,7 @@ func (s *Server) surveyTopic(ctx context.Context, topic record.TopicID) {
 		}
 	}
 	surveys.Wait()
-	s.surveys.Add(topic, topicSurvey{regions, time.Now().Add(surveyInterval)})
+	return regions
 }
 
 // surveyRegion returns the successor of previous. Each of candidates has one vote, so liars gain only the share of the honest ones that are busy.
@@ -119,14 +162,16 @@ func (s *Server) surveyRegion(ctx context.Context, topic record.TopicID, candida
 	var counts []int
 	var roundTrips []uint8 // ascending
 	rpc.DescribeReplica.CallEach(ctx, s.config.Client, candidates, &message.ServerProbe{Topic: topic}, func(index int, status *message.ReplicaStatus, err error) {
+		if err != nil || !status.ServesRecords || status.BitsPerSecond > 0 {
+			survey.unfit = append(survey.unfit, candidates[index])
+		} else {
+			survey.running = append(survey.running, surveyedReplica{candidates[index], sentAt})
+		}
 		if err != nil {
 			return
 		}
 		// An idle candidate votes 0. If it abstained, liars would be the majority of a prefix that they have inflated.
 		roundTrips, counts = append(roundTrips, epoch.QuantizeRoundTrip(time.Since(sentAt))), append(counts, int(status.ReplicaCount))
-		if status.ServesRecords && status.BitsPerSecond == 0 {
-			survey.running = append(survey.running, surveyedReplica{candidates[index], sentAt})
-		}
 	})
 	if slices.Sort(counts); len(counts) > 0 {
 		survey.replicaCount = counts[len(counts)/2]
@@ -135,7 +180,7 @@ func (s *Server) surveyRegion(ctx context.Context, topic record.TopicID, candida
 		survey.roundTrip = roundTrips[len(roundTrips)/2]
 	}
 	if 2*len(survey.running) < len(candidates) {
-		survey.running = nil // Those that claim spare bandwidth in an overload or an outage are mostly liars.
+		survey.running, survey.unfit = nil, nil // Those that claim spare bandwidth in an overload or an outage are mostly liars.
 	}
 	return survey
 }
@@ -165,13 +210,19 @@ func (l *regionListing) drawServers(start int) (drawn []netip.AddrPort) {
 }
 
 // listStripeServers returns regionListing.servers: the running replicas of each stripe of region or, for lack of those, its active prefix.
-func (s *Server) listStripeServers(set *resolver.ReplicaSet, region int, surveyed regionSurvey) (servers [][]netip.AddrPort) {
+// The surveys cover only a few dozen replicas, so if those are fewer than minCount, it adds the prefix too, as far as possible without the tree's parents.
+func (s *Server) listStripeServers(set *resolver.ReplicaSet, region int, surveyed regionSurvey, minCount int) (servers [][]netip.AddrPort) {
 	isRunning := map[netip.AddrPort]bool{}
 	for _, replica := range surveyed.running {
 		isRunning[replica.address] = time.Since(replica.surveyedAt) < 2*surveyLifetime
 	}
 	candidates := set.GetCandidates(s.config.Resolver.Lists(), region, 0, max(surveyed.replicaCount, set.ReserveCount))
 	prefix := candidates[:min(len(candidates), max(surveyed.replicaCount, set.BaseCount))]
+	if len(surveyed.running) < minCount {
+		for _, replica := range prefix[max(min(len(prefix)/parentDivisor, len(prefix)-minCount), 0):] {
+			isRunning[replica] = !slices.Contains(surveyed.unfit, replica)
+		}
+	}
 	depth := s.config.Resolver.SelectReferralDepth(set)
 	for index := range 1 << depth {
 		stripe := epoch.GetCandidateStripe(index, depth)
@@ -187,16 +238,20 @@ func (s *Server) listStripeServers(set *resolver.ReplicaSet, region int, surveye
 // listRegions returns the running replicas of each region of set or, for lack of those, its active prefix. A client starts with the
 // first introduction that arrives, so the regions for which this is the nearest authority get most of the servers. It requires s.mutex.
 func (s *Server) listRegions(topic record.TopicID, set *resolver.ReplicaSet) (listings []regionListing) {
-	survey := s.requestSurvey(topic)
+	survey, isKnown := s.surveys.Peek(topic)
+	if !isKnown {
+		survey = &topicSurvey{}
+	}
+	minCount := int(survey.estimateRequestRate() / firstLookupsPerReplica / float64(set.CountRegions()))
 	ownIndex := slices.IndexFunc(s.config.Resolver.GetAuthorities(), func(authority epoch.Authority) bool { return authority.Key == record.GetPublicKey(s.config.Key) })
 	var nearest []int
 	for _, region := range set.ListRegions(-1) {
-		surveyed := survey.getRegion(region)
+		surveyed := getRegionSurvey(survey.regions, region)
 		if surveyed.roundTrip == 0 && ownIndex >= 0 && ownIndex < len(set.Regions[region]) {
 			surveyed.roundTrip = set.Regions[region][ownIndex]
 		}
 		listing := regionListing{roundTrip: surveyed.roundTrip, quota: min(foreignQuota, message.MaxIntroducedCount/set.CountRegions())}
-		listing.servers = s.listStripeServers(set, region, surveyed)
+		listing.servers = s.listStripeServers(set, region, surveyed, minCount)
 		isNearer := func(other uint8) bool {
 			return other != 0 && int(other)+int(firstReplyMargin) < int(surveyed.roundTrip)
 		}
