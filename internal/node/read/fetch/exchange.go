@@ -98,7 +98,21 @@ func (e exchange[Response]) listHolders(r *route) []request.Tier {
 	confirmers := newRankedTier(slices.DeleteFunc(slices.Clone(e.pin.confirmers), func(server netip.AddrPort) bool {
 		return lacksShards(server) || e.client.engine.GetPeer(server).IsAvoided()
 	}), 0)
-	return append([]request.Tier{responders, confirmers}, r.listHolderTiers(0)...)
+	return append([]request.Tier{responders, confirmers, e.newReferralTier(r)}, r.listHolderTiers(0)...)
+}
+
+// newReferralTier yields the referrals that the client has never called, if the stripe of r is busy. Its measured replicas date
+// from its earlier lookups, so after a rise of the load they are the oldest ones, which all earlier clients know too.
+func (e exchange[Response]) newReferralTier(r *route) request.Tier {
+	tier := request.NewTier(nil)
+	if slices.Contains(e.pin.busyStripes, r.stripe) {
+		tier = request.NewTier(slices.DeleteFunc(slices.Clone(r.hints.replicas.Addresses), func(server netip.AddrPort) bool {
+			state := e.client.engine.GetPeer(server)
+			return state.RoundTrip > 0 || state.IsAvoided()
+		}))
+	}
+	tier.Quota = referralCallCount
+	return tier
 }
 
 // askHolders makes one pass over the holders of r. If they report overload, it continues slowly until

@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -20,8 +21,34 @@ var (
 	rampDuration       = flag.Int("ramp.duration", 40, "the seconds for which the load then rises, by 4.6% of ramp.rate per second")
 )
 
+const rampRegionCount = 4
+
+// countLog collects the replica counts that servers state.
+type countLog struct {
+	mutex  sync.Mutex
+	counts []int
+}
+
+func (l *countLog) addCount(count int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.counts = append(l.counts, count)
+}
+
+// takeQuartiles empties l.
+func (l *countLog) takeQuartiles() (quartiles []int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	slices.Sort(l.counts)
+	for index := 1; index < 4 && len(l.counts) > 0; index++ {
+		quartiles = append(quartiles, l.counts[index*len(l.counts)/4])
+	}
+	l.counts = nil
+	return quartiles
+}
+
 // delayActivations makes each replica seem to need startDuration for its download, and a fifth of the peers lie.
-func delayActivations(network *readnet.Network, startDuration time.Duration) {
+func delayActivations(network *readnet.Network, startDuration time.Duration, referred, surveyed *countLog) {
 	var activationTimes sync.Map
 	network.Intercept(func(peerIndex int, request, response []byte) []byte {
 		if rpc.ActivateReplica.Matches(request) {
@@ -31,6 +58,15 @@ func delayActivations(network *readnet.Network, startDuration time.Duration) {
 			}
 			if first, _ := activationTimes.LoadOrStore(peerIndex, activatedAt); time.Since(first.(time.Time)) < startDuration {
 				return nil
+			}
+		}
+		if rpc.Pin.Matches(request) {
+			if decoded, err := rpc.Pin.DecodeResponse(response); err == nil && len(decoded.Referrals.Replicas) > 0 {
+				referred.addCount(int(decoded.Referrals.ReplicaCount))
+			}
+		} else if rpc.DescribeReplica.Matches(request) && peerIndex%rampRegionCount == 0 {
+			if decoded, err := rpc.DescribeReplica.DecodeResponse(response); err == nil {
+				surveyed.addCount(int(decoded.ReplicaCount))
 			}
 		}
 		return readnet.FalsifyResponse(peerIndex, request, response)
@@ -52,7 +88,7 @@ func formatEgress(before, after []int, duration time.Duration) (text string) {
 // TestMeasureRamp is the benchmark in virtual time of journal/replica-capacity.md. It loads one region of scenarios/meshwork-half.json,
 // with half of its replicas and half of their budget. The topic has fewer records, but the same share of the budget for its updates.
 func TestMeasureRamp(t *testing.T) {
-	const providerCount, renewalsPerSecond, regionCount, windowSeconds = 8_400, 350, 4, 10
+	const providerCount, renewalsPerSecond, regionCount, windowSeconds = 8_400, 350, rampRegionCount, 10
 	if *rampRate == 0 {
 		t.Skip("needs -ramp.rate")
 	}
@@ -67,7 +103,8 @@ func TestMeasureRamp(t *testing.T) {
 	}
 	runWithReplicas(t, options, func(t *testing.T, network *readnet.Network) {
 		time.Sleep(10 * time.Second)
-		delayActivations(network, 10*time.Second)
+		var referred, surveyed countLog
+		delayActivations(network, 10*time.Second, &referred, &surveyed)
 		var clients []readnet.LinkedSeeker
 		lookupCount := 0
 		for start := -*rampWarmupDuration; start < *rampDuration; start += windowSeconds {
@@ -87,6 +124,7 @@ func TestMeasureRamp(t *testing.T) {
 			}
 			offeredCount, replicaCount := lookupCount-initialLookupCount, network.CountReadyReplicas()
 			egress := formatEgress(initialBytes, network.ListCandidateBytes(0), windowSeconds*time.Second)
+			egress += fmt.Sprintf("; counts: referred=%v surveyed=%v", referred.takeQuartiles(), surveyed.takeQuartiles())
 			time.AfterFunc(readnet.WindowDuration, func() {
 				completeCount, _ := outcomes.CountComplete()
 				getMillis := func(quantile float64) int64 { return min(outcomes.ComputeQuantile(quantile), time.Minute).Milliseconds() }
