@@ -67,6 +67,11 @@ func (s *Service) inspectTopic(topic record.TopicID, added claim) topicView {
 	if view.header == nil {
 		return view
 	}
+	// A split topic always has replicas, so 0 comes from a first lookup, whose many requests would outvote all other claims.
+	if added.replicaCount == 0 && view.header.Layout.IsSplit(epoch.GetRootShard(topic)) {
+		view.claimedCount = s.demand.getClaimedCount(topic, time.Now())
+		return view
+	}
 	view.claimedCount = s.demand.recordClaim(topic, added.replicaCount, time.Now())
 	// Any one claim keeps a replica running, because a flood can lower the median.
 	added.replicaCount = max(view.claimedCount, min(added.replicaCount, s.requests.getRequest(topic).replicaCount))
@@ -165,6 +170,7 @@ func (s *Service) handleDescribeReplica(_ context.Context, _ netip.AddrPort, que
 	if view.header == nil || !view.holdsRecords() || view.isRetired {
 		return &message.ReplicaStatus{}, nil
 	}
+	view.claimedCount = s.demand.getClaimedCount(query.Topic, time.Now())
 	s.inspectReplicas(query.Topic, &view, 0)
 	return &message.ReplicaStatus{Capacity: view.describeCapacity(), ReplicaCount: uint16(view.countReplicas())}, nil
 }

@@ -132,6 +132,21 @@ func (t *demandTable) recordClaim(topic record.TopicID, claimedCount int, now ti
 	defer t.mutex.Unlock()
 	d := t.getDemand(topic, now)
 	d.claims = append(slices.Delete(d.claims, 0, len(d.claims)/claimHistoryLength), claimedCount)
+	return d.computeMedianClaim()
+}
+
+// getClaimedCount is recordClaim for a request without a claim.
+func (t *demandTable) getClaimedCount(topic record.TopicID, now time.Time) int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.getDemand(topic, now).computeMedianClaim()
+}
+
+// computeMedianClaim returns 0 if there is no claim.
+func (d *demand) computeMedianClaim() int {
+	if len(d.claims) == 0 {
+		return 0
+	}
 	sorted := append(make([]int, 0, claimHistoryLength), d.claims...)
 	slices.Sort(sorted)
 	return sorted[(len(sorted)-1)/2]
