@@ -185,6 +185,9 @@ func (s *Service) scaleReplicas(topic record.TopicID, view *topicView, spansAllR
 		scope: list.listScope, baseCount: list.baseCount, reserveCount: list.reserveCount, poolSize: list.maxCount, regionCount: list.set.CountRegions(),
 		stripeDepth: list.getDepth(),
 	}
+	if !spansAllRegions && list.hasLists && !list.stripe.IsShared {
+		observed.precedingCount = list.ownIndex
+	}
 	if list.stride > 1 { // A member cannot tell the regions of its seekers apart, so it starts only the first replicas of each.
 		observed.poolSize = min(list.maxCount, (surgeReplicaCount+list.stride-1)/list.stride)
 	}

@@ -95,6 +95,8 @@ type observation struct {
 	cohortSize  int
 	// baseCount replicas follow without load, and most seekers believe that claimedCount do.
 	baseCount, claimedCount, poolSize int
+	// precedingCount candidates of a split topic precede the server's own running replica.
+	precedingCount int
 	// scope and reserveCount are those of the candidateList. regionCount regions, or one if it is 0, divide the members' capacity.
 	scope                     listScope
 	reserveCount, regionCount int
@@ -225,7 +227,8 @@ func (t *demandTable) recordRequest(topic record.TopicID, observed observation, 
 	} else if now.Sub(d.activatedAt) >= min(minActivationInterval+max(d.activatedAt.Sub(d.waitingSince), 0)/activationBackoffDivisor, maxActivationInterval) {
 		step, d.activatedAt = growthStep{knownCount, targetCount}, now
 	}
-	reportedCount = max(d.readyCount, min(observed.claimedCount, maxClaimFactor*runningCount))
+	// A new replica gets too few reports to activate any, but its predecessors were activated no later than it was.
+	reportedCount = max(d.readyCount, observed.precedingCount, min(observed.claimedCount, maxClaimFactor*max(runningCount, observed.precedingCount)))
 	if now.Sub(d.estimatedSince) > estimateDelay {
 		reportedCount = min(reportedCount, observed.countReplicas(maxRate))
 	}
