@@ -127,7 +127,9 @@ func TestMeasureRamp(t *testing.T) {
 			egress += fmt.Sprintf("; counts: referred=%v surveyed=%v", referred.takeQuartiles(), surveyed.takeQuartiles())
 			time.AfterFunc(readnet.WindowDuration, func() {
 				completeCount, _ := outcomes.CountComplete()
-				getMillis := func(quantile float64) int64 { return min(outcomes.ComputeQuantile(quantile), time.Minute).Milliseconds() }
+				getMillis := func(quantile float64) int64 {
+					return min(outcomes.ComputeQuantile(quantile), time.Minute).Milliseconds()
+				}
 				t.Logf("%3d s: offered=%d/s complete=%.2f%% p50=%d p90=%d p99=%d ms replicas=%d kbit/s by index:%s", start, offeredCount/windowSeconds,
 					100*float64(completeCount)/float64(offeredCount), getMillis(0.5), getMillis(0.9), getMillis(0.99), replicaCount, egress)
 			})
