@@ -84,6 +84,9 @@ func (t hintTable) setReplicas(topic record.TopicID, sample resolver.ReplicaSamp
 		hints.grownAt = time.Now()
 	}
 	hints.replicas, hints.sampledAt = resolver.ReplicaSample{Addresses: sample.Addresses, Count: sample.Count}, time.Now()
+	if len(hints.proven) > 0 && hints.stripes[hints.proven[0]].Depth < sample.Stripes[sample.Addresses[0]].Depth {
+		hints.provenAt = time.Time{} // The stripes have split. Until the next draw, this one referral decides the stripe of every replica.
+	}
 	hints.addStripes(sample.Stripes, false)
 	t.topics.Add(topic, hints)
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/node/read/seeker"
@@ -146,5 +147,39 @@ func TestStripesServeUntilTheirTopicIsUnsplit(t *testing.T) {
 			requireSample(t, network.NewSeeker(), network.Topic, seeker.SampleOptions{Count: 50}, 50)
 		}
 		requireOnlyReplicaReads(t, "announcement", takeCounts())
+	})
+}
+
+// A split outdates all known replicas, and the server of the first referral after it moves each one to the next stripe.
+func TestSeekerDrawsProvenReplicasAfterASplit(t *testing.T) {
+	runOnNetwork(t, newStripedOptions(0), func(t *testing.T, network *readnet.Network) {
+		client := network.NewSeeker()
+		for range 3 {
+			requireSample(t, client, network.Topic, seeker.SampleOptions{Count: 50}, 50)
+			time.Sleep(11 * time.Second) // Draws are at least 10 s apart.
+		}
+		var misplaced epoch.AddressList
+		for index := range stripedReplicaCount {
+			misplaced = append(misplaced, linknet.GetAddress(readnet.MemberCount+(index+1)%stripedReplicaCount))
+		}
+		network.Intercept(func(_ int, request, response []byte) []byte {
+			if pinned, err := rpc.Pin.DecodeResponse(response); rpc.Pin.Matches(request) && err == nil {
+				pinned.Referrals.Replicas = misplaced
+				return rpc.Pin.EncodeResponse(pinned)
+			}
+			return response
+		})
+		network.ChangeStripes(readnet.Stripes{Depth: 2, Widening: 2}, 2*time.Second)
+		requireSample(t, client, network.Topic, seeker.SampleOptions{Count: 50}, 50)
+		takeCounts := countReads(network, nil)
+		for range 3 {
+			time.Sleep(4 * time.Second)
+			network.ChangeStripes(readnet.Stripes{Depth: 2}, 2*time.Second)
+			for index := range stripedProviderCount {
+				network.Register(index, 5*time.Minute, readnet.NewContent(index))
+			}
+		}
+		requireSample(t, client, network.Topic, seeker.SampleOptions{Count: 50}, 50)
+		requireOnlyReplicaReads(t, "split", takeCounts())
 	})
 }
