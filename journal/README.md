@@ -160,6 +160,7 @@ A *measurement* describes the commit that it names. [The specification](../spec/
 | [adversary-and-simulation](adversary-and-simulation.md) | Spin models, an adaptive coalition and a seeded simulation | Stands |
 | [lookup-trace](lookup-trace.md) | Every lookup can be traced by phase | Stands |
 | [ci](ci.md) | Three phases on reserved cores | Stands |
+| [test-margins](test-margins.md) | How far each random quantity is from its test's bound | Measurement |
 | [promises-checked](promises-checked.md) | An independent check of the promises | Measurement |
 
 ## Measurements

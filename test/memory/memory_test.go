@@ -79,8 +79,9 @@ func shortenLeases(p *epoch.Parameters) {
 	p.CohortCapacity = topicCount * epoch.CountUnits(0, p.DefaultLease)
 }
 
-// measureHeapGrowth calls useTopic for two batches of new topics, and compares the heap at retention after each. It returns bytes per topic.
-func measureHeapGrowth(t *testing.T, retention time.Duration, useTopic func(ctx context.Context, name string) error) int64 {
+// measureHeapGrowth calls useTopic for batchCount batches of new topics, and compares the heap at retention after the last two.
+// It returns bytes per topic.
+func measureHeapGrowth(t *testing.T, batchCount int, retention time.Duration, useTopic func(ctx context.Context, name string) error) int64 {
 	runBatch := func(batch int) (heapBytes int64) {
 		group, batchContext := errgroup.WithContext(t.Context())
 		group.SetLimit(200)
@@ -97,9 +98,12 @@ func measureHeapGrowth(t *testing.T, retention time.Duration, useTopic func(ctx 
 		time.Sleep(retention)
 		return measureRetainedHeap()
 	}
-	first, second := runBatch(0), runBatch(1)
-	t.Logf("heap after each batch: %d KiB, %d KiB", first>>10, second>>10)
-	return (second - first) / topicCount
+	heapBytes := make([]int64, batchCount)
+	for batch := range heapBytes {
+		heapBytes[batch] = runBatch(batch)
+		t.Logf("batch=%d: heap=%d KiB", batch, heapBytes[batch]>>10)
+	}
+	return (heapBytes[batchCount-1] - heapBytes[batchCount-2]) / topicCount
 }
 
 // partVariable names the measurement that a child process takes.
@@ -153,7 +157,8 @@ func measurePeerGrowth(t *testing.T) (growth int64) {
 		network.StartEpoch(headerLead, nil, members, members)
 		time.Sleep(headerLead)
 		p := network.AddPeer(node.ModeProvide)
-		growth = measureHeapGrowth(t, retention, func(ctx context.Context, name string) error {
+		// The second batch still adds up to 1.2 MB, which the third does not repeat.
+		growth = measureHeapGrowth(t, 3, retention, func(ctx context.Context, name string) error {
 			saved, err := p.Advertise(ctx, name, provider.Advertisement{})
 			if err == nil {
 				_, _ = p.Seeker().DescribeTopic(ctx, saved.Record.Topic()) // only fills the read path's caches
@@ -180,7 +185,7 @@ func measureAuthorityGrowth(t *testing.T) int64 {
 	var checkIns sync.WaitGroup
 	t.Cleanup(checkIns.Wait)
 	checkIns.Go(func() { client.Run(t.Context()) })
-	return measureHeapGrowth(t, retention, func(ctx context.Context, name string) error {
+	return measureHeapGrowth(t, 2, retention, func(ctx context.Context, name string) error {
 		topic := record.TopicID(sha256.Sum256([]byte(name)))
 		if _, err := client.RequestTicket(ctx, topic, epoch.CountUnits(0, network.Genesis.Parameters.DefaultLease)); err != nil {
 			return err
