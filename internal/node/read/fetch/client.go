@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -85,9 +86,14 @@ type Client struct {
 	// firstSearches admits one firstSearch at a time.
 	firstSearches *semaphore.Weighted
 
+	// reserveGroup is random, and selects the result of drawReserveReplicas. The client then needs only one more page per stripe.
+	reserveGroup int
+
 	location        atomic.Pointer[regionLocation]
 	hasCheckedClock atomic.Bool
-	fallbackCount   atomic.Uint64
+	// acceptsPartial is set by the first lookup that accepts a partial result.
+	acceptsPartial atomic.Bool
+	fallbackCount  atomic.Uint64
 	// latePinAt is the latest time, in Unix milliseconds, at which a cohort served although it was due to be replaced.
 	latePinAt atomic.Int64
 }
@@ -102,7 +108,7 @@ func New(config Config) (*Client, error) {
 	}
 	config.Options = config.Options.applyDefaults()
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	c := &Client{config: config, engine: config.Client.Engine(), tasks: newTaskGroup(), firstSearches: semaphore.NewWeighted(1)}
+	c := &Client{config: config, engine: config.Client.Engine(), tasks: newTaskGroup(), firstSearches: semaphore.NewWeighted(1), reserveGroup: rand.Int()}
 	partialKeys, _ := lru.New[epoch.CohortID, *certificate.KeySet](maxKeySetCount) // These fail only for a size below 1.
 	topics, _ := lru.New[record.TopicID, topicHints](maxTopicCount)
 	c.verifier = verifier{cache: config.Resolver, partialKeys: partialKeys}

@@ -150,13 +150,13 @@ func (s *pinSearch) planVerifiedPass(ctx context.Context) *request.Pass {
 	replicaTiers := s.locateVerifiedServers(ctx)
 	s.route = c.planRoute(s.topic)
 	if s.stalePassCount == 0 {
-		s.replies = &verifiedReplies{offered: offeredVersions{}, hasDescriptor: c.config.Resolver.FindCachedCohort(s.route.cohort) != nil}
+		s.replies = &verifiedReplies{offered: offeredVersions{}, areServersVerified: s.hasProvenReplicas || c.config.Resolver.FindCachedCohort(s.route.cohort) != nil}
 	}
 	isWave := s.stalePassCount == 0 && s.endWave != nil
 	planned := s.buildPinRequest(false)
 	planned.replies = s.replies
-	// Members must repeat an offer that lacks its hashes, because any replayed manifest beats it once its tree has expired.
-	if best := s.selectOffer(ctx); best != nil && !best.hasOutdatedEntries() && best.HasHashes() && (!isWave || !s.needsMajority(best)) {
+	// Unless s.isStrict, members must repeat an offer that lacks its hashes, because any replayed manifest beats it once its tree has expired.
+	if best := s.selectOffer(ctx); best != nil && (s.isStrict || !best.hasOutdatedEntries() && best.HasHashes() && (!isWave || !s.needsMajority(best))) {
 		planned.KnownTimestamp = best.Proof.Certificate.Checkpoint.Timestamp
 		if !isWave { // Without padding, a complete snapshot takes one more round trip than a liar's denial.
 			planned.responseLength = 0

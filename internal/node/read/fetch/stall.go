@@ -37,6 +37,8 @@ type stall struct {
 	majority majority
 	// startedAt is the time of the certificate with which the stall was first confirmed.
 	startedAt int64
+	// servesPartial is set once a search without pinSearch.isStrict has contributed. Until then liars may have chosen pin.
+	servesPartial bool
 	// isDiscarded is set if no search could renew the stall. Waiting lookups then run their own.
 	isDiscarded bool
 	// confirmedAt is when a search last ended with pinSearch.isStallConfirmed.
@@ -69,10 +71,13 @@ func (c *Client) PinForLookup(ctx context.Context, topic record.TopicID, allowPa
 	if c.config.Options.DisablePinCache {
 		return c.PinSnapshot(ctx, topic)
 	}
+	if allowPartial {
+		c.acceptsPartial.Store(true)
+	}
 	if pin := c.pinStalledTopic(ctx, topic, allowPartial); pin != nil {
 		return pin, nil
 	}
-	search := &pinSearch{topic: topic}
+	search := &pinSearch{topic: topic, isStrict: !c.acceptsPartial.Load()}
 	if allowPartial {
 		search.endWave = func() bool { return len(search.offers) > 0 }
 	}
@@ -96,7 +101,7 @@ func (c *Client) PinForLookup(ctx context.Context, topic record.TopicID, allowPa
 func (c *Client) pinStalledTopic(ctx context.Context, topic record.TopicID, allowPartial bool) *Pin {
 	c.stalls.mutex.Lock()
 	s := c.stalls.stalls[topic]
-	if s == nil || time.Since(s.confirmedAt) > stallLifetime {
+	if s == nil || time.Since(s.confirmedAt) > stallLifetime || allowPartial && !s.servesPartial {
 		c.stalls.mutex.Unlock()
 		return nil
 	}
@@ -157,11 +162,13 @@ func (c *Client) startStallSearch(topic record.TopicID, s *stall) {
 	}
 	search.wait, search.endWait = context.WithTimeout(context.Background(), waitTimeout)
 	s.search = search
-	isLikelyStalled := time.Since(s.confirmedAt) < likelyStallDuration
+	// A strict search takes the offer of its hinted server, so that the wave can ask only for later ones.
+	isStrict := !c.acceptsPartial.Load()
+	isLikelyStalled := !isStrict && time.Since(s.confirmedAt) < likelyStallDuration
 	hasMajority, responders := s.majority.pin != nil && !s.majority.hasMissedRecords, s.pin.responders
 	isStarted := c.tasks.startTask(c.config.Options.Timeout, func(ctx context.Context) {
 		defer search.endWait()
-		renewal := &pinSearch{topic: topic, isRenewal: true, startsWithWave: isLikelyStalled, hasMajority: hasMajority, responders: responders}
+		renewal := &pinSearch{topic: topic, isRenewal: true, isStrict: isStrict, startsWithWave: isLikelyStalled, hasMajority: hasMajority, responders: responders}
 		renewal.endWave = func() bool { search.endWait(); return false }
 		pin, err := c.runSearch(ctx, renewal)
 		c.stalls.mutex.Lock()
@@ -226,6 +233,7 @@ func (c *Client) recordPin(pin *Pin, search *pinSearch) *stall {
 		s.majority = majority{}
 	}
 	s.majority.addSearch(search.majority)
+	s.servesPartial = s.servesPartial || !search.isStrict
 	if search.isStallConfirmed {
 		s.confirmedAt = time.Now()
 	}

@@ -67,6 +67,12 @@ func (s *pinSearch) locateVerifiedServers(ctx context.Context) []request.Tier {
 		_, _ = c.config.Resolver.GetCohortByID(ctx, r.cohort, holders[:min(len(holders), 1)]...) // Without it, the referrals have to do.
 		return nil
 	}
+	if s.isStrict && r.replicaSet != nil {
+		if replicas := c.findProvenReplicas(ctx, r); replicas != nil {
+			s.hasProvenReplicas = true
+			return []request.Tier{s.newUnaskedTier(replicas), request.NewTier(r.holders)}
+		}
+	}
 	var pages sync.WaitGroup
 	if r.replicaSet != nil {
 		pages.Go(func() { c.fetchBaseReplicas(ctx, r) })

@@ -29,8 +29,8 @@ const (
 
 // verifiedReplies counts the replies to the verified passes of one search.
 type verifiedReplies struct {
-	// hasDescriptor is false if the first pass had only referrals, which liars can choose.
-	hasDescriptor              bool
+	// areServersVerified is false if the first pass had only referrals, which liars can choose.
+	areServersVerified         bool
 	answerCount, overloadCount atomic.Int32
 
 	mutex sync.Mutex
@@ -67,7 +67,7 @@ func (r *verifiedReplies) addReply(server netip.AddrPort, sent *message.PinReque
 
 // isConclusive reports whether the absence of a complete snapshot from the replies indicates a stall. Overloaded servers can hold one.
 func (r *verifiedReplies) isConclusive() bool {
-	return r.hasDescriptor && r.answerCount.Load() > r.overloadCount.Load()
+	return r.areServersVerified && r.answerCount.Load() > r.overloadCount.Load()
 }
 
 // openWave returns a wave to servers, which are in random order. It fixes the selection, because the engine

@@ -43,6 +43,9 @@ const (
 	// activationLifetime is below idleTimeout, so seekers are never sent to a replica that has stopped.
 	activationLifetime = idleTimeout * 4 / 5
 
+	// A request for records shows for fetchLifetime that seekers use a snapshot which is not complete.
+	fetchLifetime = 5 * time.Second
+
 	// claimHistoryLength claims have a false median with probability 0.1% if a tenth of the seekers is misled.
 	claimHistoryLength  = 9
 	maxDemandTopicCount = 128
@@ -66,6 +69,8 @@ type demand struct {
 	readyAt    time.Time
 	// waitingSince is the time of the last progress, or of the last request that needed no activation.
 	waitingSince, activatedAt time.Time
+	// fetchedAt is the time of the last request for records.
+	fetchedAt time.Time
 	// offers holds the snapshots that the peer's own seat has recently had, oldest first.
 	offers []timedProof
 	// offeredAt is when a request last inspected them.
@@ -87,6 +92,8 @@ type observation struct {
 	population int
 	// isBusy is set if the server has no bandwidth to spare, whichever topic has used it.
 	isBusy bool
+	// isRefused is set if the server has no complete snapshot, so that only partial samples can use a replica.
+	isRefused bool
 	// bitsPerSecond is the server's capacity to send.
 	bitsPerSecond int
 	isLinkLimited bool
@@ -152,6 +159,15 @@ func (d *demand) computeMedianClaim() int {
 	sorted := append(make([]int, 0, claimHistoryLength), d.claims...)
 	slices.Sort(sorted)
 	return sorted[(len(sorted)-1)/2]
+}
+
+// recordFetch notes a request for records of topic, unless that has no demand.
+func (t *demandTable) recordFetch(topic record.TopicID, now time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if d, isKnown := t.topics.Peek(topic); isKnown {
+		d.fetchedAt = now
+	}
 }
 
 // hasEstimate reports whether the load estimate of topic has converged.
@@ -221,6 +237,9 @@ func (t *demandTable) recordRequest(topic record.TopicID, observed observation, 
 	observed.isBusy = observed.isBusy && (!observed.isLinkLimited || 2*max(runningCount, observed.claimedCount)*d.regionCount < surgeReplicaCount)
 	d.requiredCount = min(observed.countReplicas(minRate), max(maxGrowthFactor*runningCount, surgeReplicaCount))
 	targetCount := min(d.requiredCount, observed.poolSize)
+	if observed.isRefused && now.Sub(d.fetchedAt) > fetchLifetime { // New replicas would serve nobody, and download from members that are already late.
+		targetCount = min(targetCount, runningCount)
+	}
 	knownCount := max(d.getConfirmedCount(now), observed.baseCount)
 	if targetCount <= min(knownCount*9/8, (knownCount+observed.poolSize)/2) {
 		d.waitingSince = now

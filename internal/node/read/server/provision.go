@@ -25,7 +25,7 @@ const (
 	// A replica that has lost its slot serves as before for retirementDelay, in which its successors start. It then
 	// sends a growing share of its seekers elsewhere for their records, and stops after retirementDuration.
 	retirementDelay, retirementDuration = 15 * time.Second, 90 * time.Second
-	// The reserve of a split topic follows for standbyDuration after it got its slots, and then only under load.
+	// The reserve of a split topic without stripes follows for standbyDuration after it got its slots, and then only under load.
 	standbyDuration = 5 * time.Minute
 	// A requested topic without a snapshot after startTimeout ranks like an empty one.
 	startTimeout = 10 * time.Second
@@ -233,6 +233,9 @@ func (s *Service) findAssignment(header *epoch.Header, topic record.TopicID, req
 func (s *Service) countUnrequested(list *candidateList) int {
 	if list.ownIndex >= list.reserveCount {
 		return list.baseCount
+	}
+	if list.getDepth() > 0 { // Seekers rely on it after stale offers.
+		return list.reserveCount
 	}
 	known := standby{cmp.Or(s.standbys[list.listScope].assignedAt, time.Now()), time.Now()}
 	if s.standbys[list.listScope] = known; time.Since(known.assignedAt) < standbyDuration {

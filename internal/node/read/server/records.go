@@ -35,6 +35,7 @@ func (s *Service) handleFetchRanks(ctx context.Context, _ netip.AddrPort, reques
 	if rankCount > message.MaxRankCount {
 		return nil, fmt.Errorf("%w: rankCount=%d, limit is %d", codec.ErrMalformed, rankCount, message.MaxRankCount)
 	}
+	s.demand.recordFetch(request.Topic, time.Now())
 	// New seekers find the replicas only through the members, so a busy member prefers those seekers' requests for snapshots.
 	if s.getFollower(request.Topic) == nil && s.demand.hasReplicas(request.Topic) && s.fetcher.Config().Client.GetEgress().Utilization > busyUtilization {
 		return nil, rpc.ErrOverloaded
