@@ -237,7 +237,8 @@ func (t *demandTable) recordRequest(topic record.TopicID, observed observation, 
 	observed.isBusy = observed.isBusy && (!observed.isLinkLimited || 2*max(runningCount, observed.claimedCount)*d.regionCount < surgeReplicaCount)
 	d.requiredCount = min(observed.countReplicas(minRate), max(maxGrowthFactor*runningCount, surgeReplicaCount))
 	targetCount := min(d.requiredCount, observed.poolSize)
-	if observed.isRefused && now.Sub(d.fetchedAt) > fetchLifetime { // New replicas would serve nobody, and download from members that are already late.
+	// Further replicas would serve nobody, and download from members that are already late. The first ones keep the recovery's load off the members.
+	if observed.isRefused && runningCount > 0 && now.Sub(d.fetchedAt) > fetchLifetime {
 		targetCount = min(targetCount, runningCount)
 	}
 	knownCount := max(d.getConfirmedCount(now), observed.baseCount)

@@ -1,0 +1,67 @@
+# Lookups that stayed at zero
+
+`meshwork-half` on 120 machines lost all complete lookups of its hot topic within 40 s, and did not recover in the next 100 s.
+This entry has the diagnosis from its histories, and the changes, which were measured in virtual time. **We did not reproduce the collapse itself, so no measurement shows that they prevent it.**
+
+## What stopped
+
+Lookups and bytes are from 7 of the machines, and everything else from all. The ages are those of all topics' replicas.
+
+| From, s | Hot, complete | Median idle CPU | Age, 10th and 50th percentile, s | Receipts/s | Signed records/s | Hot lookups with 30 calls or more, and their share of the calls | Peers send, receive, MB/s |
+|---|---|---|---|---|---|---|---|
+| 0 | 98% | 45% | 3.5, 4.1 | 1,061 | 1,019 | 0.6%, 3% | 339, 143 |
+| 20 | 86% | 25% | 4.0, 5.5 | 973 | 1,003 | 4%, 16% | 646, 192 |
+| 30 | 65% | 20% | 5.0, 6.1 | 901 | 985 | 14%, 40% | 639, 204 |
+| 40 | 35% | 14% | 6.0, 8.0 | 806 | 1,013 | 10%, 29% | 651, 228 |
+| 50 | 4% | 9% | 5.5, 8.8 | 621 | 1,118 | 3%, 10% | 614, 244 |
+| 60 | 0 | 8% | 5.5, 11.5 | 600 | 1,491 | 0 | 706, 186 |
+| 120 | 0 | 11% | 5.5, 10.5 | 431 | 3,752 | | 532, 372 |
+
+1. **The cohorts stopped, not only the tree.** Up to 40 s, the youngest replicas aged by 2.5 s and the median by 1.4 s more. Cohorts 1 and 17 gave almost no receipt from 60 to 100 s, and at 85 s the authority had no complete result from 18 of 25.
+   A topic in 40 shards needs nearly all of them, so no change to the tree could have helped after 60 s. From about 95 s, a quarter of all replicas aged by one second per second, which fits a stalled root cohort.
+2. **The margin is 3 s.** At a low load the median replica is 4 to 4.5 s old. The share of complete lookups followed the share of replicas below about 7 s.
+3. **CPU time was short on nearly all machines.** At 60 s, nine in ten had under 16% idle. With 20% liars, a quorum needs up to five of six honest members, so the slowest machines set each round's time.
+4. **Sweeps amplified the onset.** At 30 s they made 40% of the hot calls, and over a third of them failed. They ended once no snapshot was fresh.
+5. **A refusal cost as much as a success.** A stale one took 30 to 50 kB and up to 12 pins, so failure shed no load. The seekers' live heap grew from 22 to 82 GB. The `call_count` of a trace omits the background search of a known stall.
+6. **All those pins went to the tree's roots.** This is from the code, and confirmed only in virtual time. The verified servers of most searches are the 16 base replicas of a region, which are all roots.
+   7,000 lookups/s then offer each up to 900 pins/s. Overloaded servers make a search inconclusive, which fits the many known stalls that waited their whole 2.5 s.
+7. **Replicas kept starting**, 200 to 500 at any time, while nothing was served. The histories do not name a replica's topic. We infer hot replicas, and shared servers that each follow several small split topics.
+
+Of the peers' 600 MB/s during the collapse, about half went to other peers, against 70 to 80 MB/s without lookups. We could not divide that among downloads, repairs, repeated rounds and repeated writes.
+
+## Changes
+
+`TestMeasureStalledShard -stall` stalls one of 64 shards in two stripes, with 515 replicas in five regions and 100 lookups/s. We multiplied the replica count by 8 in `drawMemberPermission`, so that about a sixth of the searches asked members, as at full size.
+One run per row, 15 to 20 s into the stall. Each row includes those above it. A complete lookup takes 20 kB here.
+
+| Change | Pin responses per refusal, kB | Of those from members | Descriptors/s 5 s earlier, kB | Pins/s at the busiest replica |
+|---|---|---|---|---|
+| None | 15.2 | 6.7 | 817 | 21 |
+| A strict search asks only for complete or later snapshots | 10.7 | 4.0 | 832 | 22 |
+| Its renewal asks a hinted server first, whose offer the wave then names | 1.7 | 0.04 | 412 | 24 |
+| Verified servers from the reserve, and no descriptor | 2.2 | 0.05 | 247 | 10 |
+
+The descriptors' bytes depend on the slot in which the stall starts. The last row's two parts were not measured apart. Base replicas now get 2 of a search's 6 or 11 verified requests, and the busiest ones keep their hinted requests.
+A manifest with an outdated entry used to disable the request for later snapshots, because a partial sample needs the best one. That is exactly the state in which one cohort has stalled.
+
+**The number of calls is unchanged, at 12 per refusal.** Six verified ones are the least that keeps a false refusal at 6e-5.
+
+**No growth while refused.** The first version held every topic. With an unsplit topic, 20 members and 200 lookups/s, it started 0 instead of 30 replicas in a stall,
+but the recovery then took 1,717 instead of 403 kbit/s from the busiest member. So a topic without replicas still starts some. The gain for split topics is not measured.
+
+## Tried or considered, and not kept
+
+| Option | Result |
+|---|---|
+| Up to 2.5 s of delay per hop, 76 replicas | Ages reached 6.5 s and no lookup failed: children turn to the members. Delay in a shallow tree does not reproduce the collapse |
+| Real processes on three cores, 800 lookups/s | 1% complete, but with ages of 2 to 4 s and steady receipts. The seekers' process starved, and nearly all refusals were `no_snapshot`. At 400/s, nearly all were complete |
+| Base replicas before a sweep | Written, and removed unmeasured: it adds load to the roots |
+| A backoff that refuses from memory | A seeker with one lookup per 10 s sheds nothing below a backoff of 10 s, and a longer one outlasts the overload by as much |
+
+## Still open
+
+- Where seekers and members share CPUs, only fewer calls shed load. A server's lookup filter cannot lower a wait that another process causes, and each dropped pin is repeated.
+- Sweeps have no budget beyond the retry budget, which their own successes refill. Reserve replicas could precede them.
+- After overload replies, requests for records still go to the base replicas. Passes without any snapshot still ask members.
+- Providers signed five times as many records while receipts were missing.
+- Shared servers grow, and start to follow split topics, however stale those are.
