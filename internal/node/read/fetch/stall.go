@@ -37,7 +37,7 @@ type stall struct {
 	majority majority
 	// startedAt is the time of the certificate with which the stall was first confirmed.
 	startedAt int64
-	// servesPartial is set once a search without pinSearch.isStrict has contributed. Until then liars may have chosen pin.
+	// servesPartial is set once a search without pinSearch.isStrict has started. Until then liars may have chosen pin.
 	servesPartial bool
 	// isDiscarded is set if no search could renew the stall. Waiting lookups then run their own.
 	isDiscarded bool
@@ -101,11 +101,11 @@ func (c *Client) PinForLookup(ctx context.Context, topic record.TopicID, allowPa
 func (c *Client) pinStalledTopic(ctx context.Context, topic record.TopicID, allowPartial bool) *Pin {
 	c.stalls.mutex.Lock()
 	s := c.stalls.stalls[topic]
-	if s == nil || time.Since(s.confirmedAt) > stallLifetime || allowPartial && !s.servesPartial {
+	if s == nil || time.Since(s.confirmedAt) > stallLifetime {
 		c.stalls.mutex.Unlock()
 		return nil
 	}
-	if time.Since(s.confirmedAt) >= c.getRoundInterval() {
+	if time.Since(s.confirmedAt) >= c.getRoundInterval() || allowPartial && !s.servesPartial {
 		c.startStallSearch(topic, s)
 	}
 	search := s.search
@@ -150,12 +150,15 @@ func (c *Client) GetStallStart(topic record.TopicID) int64 {
 	return c.Now()
 }
 
-// startStallSearch does nothing while a search for s is in progress. It requires c.stalls.mutex.
+// startStallSearch does nothing while a search for s is in progress, unless only that one is strict. It requires c.stalls.mutex.
 func (c *Client) startStallSearch(topic record.TopicID, s *stall) {
-	if s.search != nil {
+	isStrict := !c.acceptsPartial.Load()
+	needsBestOffer := !isStrict && !s.servesPartial
+	if s.search != nil && !needsBestOffer {
 		return
 	}
-	search := &stallSearch{endsWithOffer: time.Since(s.confirmedAt) < recentSlotCount*c.getRoundInterval()}
+	s.servesPartial = !isStrict
+	search := &stallSearch{endsWithOffer: !needsBestOffer && time.Since(s.confirmedAt) < recentSlotCount*c.getRoundInterval()}
 	waitTimeout := c.config.Options.Timeout
 	if search.endsWithOffer {
 		waitTimeout = waveTimeout
@@ -163,7 +166,6 @@ func (c *Client) startStallSearch(topic record.TopicID, s *stall) {
 	search.wait, search.endWait = context.WithTimeout(context.Background(), waitTimeout)
 	s.search = search
 	// A strict search takes the offer of its hinted server, so that the wave can ask only for later ones.
-	isStrict := !c.acceptsPartial.Load()
 	isLikelyStalled := !isStrict && time.Since(s.confirmedAt) < likelyStallDuration
 	hasMajority, responders := s.majority.pin != nil && !s.majority.hasMissedRecords, s.pin.responders
 	isStarted := c.tasks.startTask(c.config.Options.Timeout, func(ctx context.Context) {
@@ -173,7 +175,9 @@ func (c *Client) startStallSearch(topic record.TopicID, s *stall) {
 		pin, err := c.runSearch(ctx, renewal)
 		c.stalls.mutex.Lock()
 		defer c.stalls.mutex.Unlock()
-		s.search = nil
+		if s.search == search {
+			s.search = nil
+		}
 		switch {
 		case c.stalls.stalls[topic] != s: // Another search has found a complete snapshot meanwhile.
 		case err == nil:
