@@ -75,7 +75,7 @@ func TestRemovingAnyRuleOfPartialSamplesFailsItsTest(t *testing.T) {
 		"recency":           {overlay.PrependStatements(snapshotPath, "ComputeRecency", "if now > 0 { return 0 }"), seekerPath, "TestNarrowManifestOfALiarLosesAgainstOlderShards"},
 		"older offers":      {overlay.PrependStatements(fetchPath, "Pin.hasOutdatedEntries", "if p != nil { return false }"), seekerPath, "TestNarrowManifestOfALiarLosesAgainstOlderShards"},
 		"whole search":      {overlay.ReplaceText(fetchPath, "if search.isStallConfirmed {", "if true {"), seekerPath, "TestShortSearchConfirmsNoStall"},
-		"verified servers":  {overlay.ReplaceText(fetchPath, "return r.hasDescriptor && ", "return "), seekerPath, "TestSearchWithoutTheDescriptorConfirmsNoStall"},
+		"verified servers":  {overlay.ReplaceText(fetchPath, "return r.areServersVerified && ", "return "), seekerPath, "TestSearchWithoutTheDescriptorConfirmsNoStall"},
 		"whole wave":        {overlay.ReplaceText(fetchPath, "max(timeout-time.Since(s.verifiedPassAt), 0)", "0 * timeout"), seekerPath, "TestFastestLiarsCannotForceAPartialSample"},
 		"first offer":       {overlay.ReplaceText(fetchPath, "< recentSlotCount*c.getRoundInterval()", "< stallLifetime"), seekerPath, "TestFastestLiarsCannotHideAHeal"},
 		"flagged gap":       {overlay.ReplaceText(snapshotPath, "e.IsGapSettled && !e.IsFlagged", "e.IsGapSettled"), seekerPath, "TestOnlyAnUnflaggedSettledGapIsBounded"},

@@ -43,9 +43,10 @@ func TestMeasureStalledShard(t *testing.T) {
 				network.SetCondition(condition)
 				mutex.Lock()
 				defer mutex.Unlock()
-				if second == 20 {
+				switch second {
+				case 20:
 					clear(pinCounts)
-				} else if second == 30 {
+				case 30:
 					t.Logf("pins from 20 to 30 s at the busiest peers without a seat: %v", slices.Sorted(slices.Values(pinCounts[options.CohortCount*options.CohortSize:]))[options.RosterSize-20:])
 				}
 			},
