@@ -119,6 +119,7 @@ A *measurement* describes the commit that it names. [The specification](../spec/
 | [replica-capacity](replica-capacity.md) | Referrals and introductions reach the replicas that a load has started | Stands |
 | [lookup-collapse](lookup-collapse.md) | Refused lookups spare the roots of the tree, and start no replicas | Stands; the collapse itself was not reproduced |
 | [stripes](stripes.md) | A replica of a large topic holds one stripe | Stands |
+| [stripes-review](stripes-review.md) | Review of the stripes | Its fixes stand |
 | [shared-stripes](shared-stripes.md) | Small topics share regional servers | Stands, as amended by [shared-stripes-review](shared-stripes-review.md) and [shared-servers-under-load](shared-servers-under-load.md) |
 | [shared-stripes-review](shared-stripes-review.md) | Review of the shared stripes | Its fixes stand |
 | [shared-servers-under-load](shared-servers-under-load.md) | Seekers leave crowded shared servers | Stands |

@@ -54,7 +54,7 @@ but the recovery then took 1,717 instead of 403 kbit/s from the busiest member. 
 | Option | Result |
 |---|---|
 | Up to 2.5 s of delay per hop, 76 replicas | Ages reached 6.5 s and no lookup failed: children turn to the members. Delay in a shallow tree does not reproduce the collapse |
-| Real processes on three cores, 800 lookups/s | 1% complete, but with ages of 2 to 4 s and steady receipts. The seekers' process starved, and nearly all refusals were `no_snapshot`. At 400/s, nearly all were complete |
+| Real processes on three shared cores, 800 lookups/s after a warm-up of 1,600 | 1% complete, but with ages of 2 to 4 s and steady receipts. The seekers' process starved, and nearly all refusals were `no_snapshot`. At 400/s, nearly all were complete |
 | Base replicas before a sweep | Written, and removed unmeasured: it adds load to the roots |
 | A backoff that refuses from memory | A seeker with one lookup per 10 s sheds nothing below a backoff of 10 s, and a longer one outlasts the overload by as much |
 
