@@ -149,6 +149,7 @@ A *measurement* describes the commit that it names. [The specification](../spec/
 | [request-path](request-path.md) | A cheaper path for each request | Two changes stand; the others were not adopted |
 | [datagram-path](datagram-path.md) | Short handlers run on the socket's reader | Stands, as amended by [cpu-at-full-size](cpu-at-full-size.md) |
 | [cpu-at-full-size](cpu-at-full-size.md) | The profile at full size | Its changes stand |
+| [cpu-at-scale](cpu-at-scale.md) | CPU time, bytes and datagrams per lookup at half the target | Its cached stripe routes stand; its single ballot per stripe is shelved |
 | [tree-layout](tree-layout.md) | Fewer cache misses in the Merkle tree | Stands |
 | [lookup-cpu](lookup-cpu.md) | Fewer probes and allocations per lookup | Stands; its residue witness was removed |
 | [memory](memory.md) | Smaller caches and runtime settings | Stands |
