@@ -28,11 +28,25 @@ The first two attempts at the liars' test passed without the fix. An honest rank
 | The grace period of renewals | It is a third of a slot, and ends several slots before the escalation. |
 | The kernel | It adds the same three terms. The differential tests with torsion pass, and so did 71,000 fuzzed inputs. |
 
+## A second reading
+
+**A gap that ends before a renewal's timer** was suspected with a longest lease near 60 s: the successor lacks the stored record, and so uses the long timer. It excludes nobody.
+`TestRenewalOfAHiddenRecordIsOverdueWhenItsGapExpires` runs 19 seats whose coordinators all censor the renewal, and fails without either of two existing rules:
+
+| Case | Rule |
+|---|---|
+| One successor | Until the gap ends, `Pool.ObserveGap` makes a write overdue after 21 s, the least time from a punctual renewal's arrival to the deletion of its record. |
+| A further handover, 13.5 s before the gap ends | A seal with a gap is not complete, so the writes that wait at that handover are overdue. |
+
+We wrote a fix for the second case before we saw the test pass without it, and dropped it.
+
+**The early import** was only read. A checkpoint import closes no gap, and a seal is still polled for and preferred, so a liar's old checkpoint loses no saved record. Only imported seals set the flag.
+It uses up that lane's one checkpoint import; another lane can import a later one. The rules for yielding backups and for provisional receipts were read again without a finding.
+
 ## Not fixed
 
 - Samples after a redraw are unbounded until the gap closes or settles: 11 minutes, [as specified](../spec/partial-samples.md#the-bound). Until then, liars can have kept a provider out whose renewal is not due yet.
 - Yielding backups still propose no writes while liars hold rank 0, as in serial rounds.
-- By reading: with a longest lease near 60 s, a gap that ends 60 s after a late successor's activation can end about 25 s before the timer of a censored renewal. The successor lacks the stored record, and so uses the long timer. This now includes provisional first records.
 - By reading: `complete_by` is too early after a loss of over 60%, because no seats are drawn then. It is also stated for a flag that has no outage behind it.
 
 ## Simulation

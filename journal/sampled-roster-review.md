@@ -53,9 +53,26 @@ The guess was a far larger gain from joining first. It needs a draw in the secon
 - **Determinism:** the rules use no float and no clock, and the loops over maps commute. None applies before version 4.
 - **Stall votes** are cut to the cohorts of the latest header before they are stored, and version 3 decodes none.
 
+## A second reading
+
+These faults of the rule for outdated samples each had a failing test on a ledger with 256 hosts and a sample of 64.
+
+| Finding | Fix | Test |
+|---|---|---|
+| If no host of the sample returned, no sample was seeded, and the sample refused all others: no draw ever followed | An empty, outdated sample gets a successor from an epoch before the expiry | `TestNewcomersRestoreACollapsedSampleBeforeSeatsAreDrawn` |
+| After a collapse, that seed comes too late for the exception of the last minute. Seats were drawn among 2 survivors while the newcomers joined, and liars are the likeliest survivors | The exception needs 40% of the expected hosts. The cohorts can expire a few minutes before their successors start | the same |
+| A barrier is drawn from any sample, and now waits for a new one. A ban in that time recreated its cohorts, which then ran with members from a sample of four hours | No amendment until the sample starts | `TestBanStartsNoCohortOfABarrierFromAnOutdatedSample` |
+
+The first fix alone harmed authorities that are cut off from all hosts. Each empty sample doubled the threshold, up to a full sample, which admits the fastest hosts at the heal. A sample that had started empty also left the others
+less than two leads. So the threshold stays, and the join begins with the first host (`TestEmptySamplesGiveTheFirstHostsNoAdvantage`).
+
+The rules for first sights and for vacant list slots were read again without a finding.
+
 ## Open
 
-- No sample is seeded while draws are postponed. If over 60% of the hosts are replaced at once, the newcomers do not restore the roster until an epoch before the cohorts expire. If no host of the sample ever returns,
-  no draw follows. Seeding during a collapse would let the tokens of a partition's far side expire, and start a race at the heal.
+- By reading: a restored ledger issues nothing before its barrier, which needs a host of the adopted sample. If none of them ever returns, it halts.
+- By reading: a change of the authorities, or a barrier that seeded no sample, still allows an amendment that starts the barrier's cohorts.
+- No sample is seeded while draws are postponed. If over 60% of the hosts are replaced at once, the newcomers do not restore the roster until an epoch before the cohorts expire.
+  Seeding earlier in a collapse would let the tokens of a partition's far side expire, and start a race at the heal.
 - An idle peer learns of a new public address, or that it is no longer reachable, after up to 20 minutes, and a provider outside the roster after 5.
 - One key can collect the tokens of all its addresses, so liars solve puzzles only for the selected ones.

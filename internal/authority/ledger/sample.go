@@ -102,6 +102,9 @@ func (l *Ledger) freezeSample() *pendingSample {
 		if next.Number = active.Number + 1; l.allowsSampling() {
 			// A loss of hosts can be a partition, so the threshold at most doubles.
 			next.Threshold = min(uint64(l.genesis.GetRosterSampleSize())*epoch.FullThreshold/uint64(max(pending.HostCount, 1)), 2*active.Threshold, epoch.FullThreshold)
+			if pending.HostCount == 0 { // A full sample would admit the hosts that are fastest after the heal.
+				next.Threshold = active.Threshold
+			}
 		}
 		pending.Next = next
 	}
@@ -162,6 +165,7 @@ func (l *Ledger) advanceSample() {
 		return
 	}
 	l.lowerThreshold(sample.Next, &l.slots.nextCount)
+	l.postponeEmptySample()
 	// The hosts of a pending draw must remain.
 	if s.Time < sample.StartsAt || s.Shuffle != nil || s.Draft != nil {
 		return

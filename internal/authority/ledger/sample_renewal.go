@@ -11,7 +11,19 @@ const (
 )
 
 func (l *Ledger) isSampleOutdated() bool {
-	return l.hasPartialSample() && l.state.Time >= l.state.Sample.Active.FrozenAt+maxSampleAge*l.Parameters().GetSamplePeriod().Milliseconds()
+	return l.hasPartialSample() && l.exceedsMaxAge(&l.state.Sample.Active)
+}
+
+func (l *Ledger) exceedsMaxAge(sample *epoch.RosterSample) bool {
+	return l.state.Time >= sample.FrozenAt+maxSampleAge*l.Parameters().GetSamplePeriod().Milliseconds()
+}
+
+// postponeEmptySample makes the join of the next sample begin with its first host if the active one is empty too, as it is
+// while the authorities are cut off. A sample that stays empty starts once it is outdated, and so gets a successor.
+func (l *Ledger) postponeEmptySample() {
+	if sample := l.state.Sample; l.slots.activeCount+l.slots.nextCount == 0 && l.isSampleOutdated() && !l.exceedsMaxAge(sample.Next) {
+		sample.StartsAt = l.state.Time + l.getJoinDuration()
+	}
 }
 
 // awaitsNewSample reports whether no seats are drawn until a later sample has started.
@@ -21,12 +33,23 @@ func (l *Ledger) awaitsNewSample() bool {
 		return false
 	}
 	remaining := getEarliestExpiry(latest) - l.state.Time
-	return remaining <= 0 || remaining > expiryLead
+	return remaining <= 0 || remaining > expiryLead || l.isRosterCollapsed(l.EstimateHostCount())
 }
 
 // needsSampleHeader reports whether a header that draws no seats must get a seed for the sample that the draws await.
 func (l *Ledger) needsSampleHeader() bool {
-	return l.awaitsNewSample() && l.state.Sample.Next == nil && l.hasSettledRoster() && !l.state.Governance.HasUnpublishedBans
+	return l.awaitsNewSample() && l.state.Sample.Next == nil && (l.hasSettledRoster() || l.hasLostWholeSample()) && !l.state.Governance.HasUnpublishedBans
+}
+
+// hasLostWholeSample reports whether only an empty sample postpones the draws of expiring cohorts. It can refuse all remaining hosts.
+func (l *Ledger) hasLostWholeSample() bool {
+	return l.EstimateHostCount() == 0 && l.isExpiring(l.GetLatestHeader()) && l.hasSeedKeys() && l.state.Time >= l.state.DrawsResumeAt
+}
+
+// defersAmendment reports whether latest is a barrier that awaits the start of a sample. Its cohorts stem from the outdated one,
+// and an amendment could start them. A change of the authorities does not wait.
+func (l *Ledger) defersAmendment(latest *epoch.Header) bool {
+	return latest.IsBarrier() && l.awaitsNewSample() && l.state.Sample.Next != nil && len(l.Replacements()) == len(latest.Replacements)
 }
 
 // getJoinDuration returns the least time, in milliseconds, from the seed of a sample to its start. Peers do not poll for one

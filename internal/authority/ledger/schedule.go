@@ -72,6 +72,7 @@ func (l *Ledger) startGeneration() {
 		if l.hasSeedKeys() && l.RosterSize() >= parameters.MinRosterSize {
 			l.startEpoch(epoch.Layout{CohortCount: parameters.CohortCount})
 		}
+	case l.defersAmendment(latest):
 	case l.state.Time < latest.ActivatesAt+epoch.ClockAllowance:
 		if l.state.Governance.HasUnpublishedBans && l.canQueueAmendment(latest) {
 			l.draftAmendment(latest.Layout, urgentLead)
@@ -170,6 +171,16 @@ func (l *Ledger) expectsKeyCount() bool {
 	return l.Policy().HasVersion3() && l.getPreviousHeader().IsVersion1()
 }
 
+// isExpiring reports whether a cohort of header expires within an epoch, or has expired.
+func (l *Ledger) isExpiring(header *epoch.Header) bool {
+	return l.state.Time+l.Parameters().EpochDuration >= getEarliestExpiry(header)
+}
+
+// isRosterCollapsed reports whether size is below minRosterPercentage of the expected roster.
+func (l *Ledger) isRosterCollapsed(size int) bool {
+	return 100*size < minRosterPercentage*(l.state.ExpectedRosterSize-l.state.NoticeCount)
+}
+
 // postponeDrawsForRoster waits after a collapse of the roster: an absence timeout, or less the more of it is back.
 // Otherwise the peers that check in first after an outage would fill the cohorts.
 func (l *Ledger) postponeDrawsForRoster() {
@@ -182,8 +193,7 @@ func (l *Ledger) postponeDrawsForRoster() {
 		l.updateReachableList()
 		size = len(l.reachable.members)
 	}
-	isExpiring := s.Time+parameters.EpochDuration >= getEarliestExpiry(latest)
-	if size == 0 || !isExpiring && 100*size < minRosterPercentage*expectedSize {
+	if size == 0 || !l.isExpiring(latest) && l.isRosterCollapsed(size) {
 		s.RosterRecoversAt = s.Time + parameters.GetAbsenceTimeout().Milliseconds()
 		return
 	}
@@ -211,7 +221,7 @@ func (l *Ledger) postponeDrawsAfterOutage(blockTime int64) {
 func (l *Ledger) draftShuffle(seed [32]byte) {
 	s, shuffle := &l.state, l.state.Shuffle
 	s.Shuffle = nil
-	if len(shuffle.getCandidates()) == 0 { // A proposal emptied it in the block that froze it.
+	if len(shuffle.getCandidates()) == 0 && !shuffle.isForSampleOnly() { // A proposal emptied it in the block that froze it.
 		l.startEpochEarly()
 		return
 	}

@@ -35,6 +35,11 @@ func (s *pendingShuffle) getCandidates() epoch.MemberList {
 	return s.Roster
 }
 
+// isForSampleOnly reports whether s seeds a sample, and draws neither seats nor lists.
+func (s *pendingShuffle) isForSampleOnly() bool {
+	return s.Sample != nil && s.Sample.Next != nil && len(s.Indexes) == 0 && s.Lists == nil
+}
+
 // iterateRoster yields each index of s.Roster, and whether that host is among getCandidates. Both are in key order.
 func (s *pendingShuffle) iterateRoster() iter.Seq2[int, bool] {
 	return func(yield func(int, bool) bool) {
