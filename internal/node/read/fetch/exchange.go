@@ -71,6 +71,8 @@ type exchange[Response any] struct {
 	endsHolderPass func() bool
 	// isSpread chooses among the holders at random, for one of many concurrent exchanges.
 	isSpread bool
+	// silentHolders have not answered the same request in askHolders.
+	silentHolders []netip.AddrPort
 }
 
 func (e exchange[Response]) askServers(ctx context.Context, tiers ...request.Tier) error {
@@ -120,7 +122,8 @@ func (e exchange[Response]) newReferralTier(r *route) request.Tier {
 func (e exchange[Response]) askHolders(ctx context.Context, r *route) error {
 	var overloadCount atomic.Int32
 	isOverloaded := func() bool { return overloadCount.Load() >= minOverloadCount }
-	call, hinted := excuseDenials(e.call, e.pin, r), r
+	var silentServers []netip.AddrPort
+	call, hinted := recordSilentServers(excuseDenials(e.call, e.pin, r), &silentServers), r
 	e.call = func(ctx context.Context, server netip.AddrPort) (Response, error) {
 		response, err := call(ctx, server)
 		if rpc.IsOverload(err) {
@@ -180,7 +183,7 @@ func (e exchange[Response]) askHolders(ctx context.Context, r *route) error {
 	if isOverloaded() {
 		return fmt.Errorf("%w: overloadCount=%d: %w", errHoldersOverloaded, overloadCount.Load(), err)
 	}
-	return err
+	return &silentHoldersError{err, silentServers}
 }
 
 // planVerifiedHolderPass asks base replicas, which hints cannot choose. It returns nil if none is known.
@@ -236,11 +239,18 @@ func (e exchange[Response]) askCohort(ctx context.Context, id epoch.CohortID, is
 		e.policy.MaxCallCount = referralCallCount
 	}
 	listMembers := func() request.Tier {
-		members := cache.SampleKnownMembers(id, epoch.MaxCohortSize)
-		if e.policy.ResponseLength > maxRankedLength || e.pin.followsSharedPass { // Its near servers have all failed.
-			return request.NewTier(members)
+		members, silent := e.splitSilentMembers(cache.SampleKnownMembers(id, epoch.MaxCohortSize))
+		if e.policy.ResponseLength > maxRankedLength || e.pin.followsSharedPass || len(silent) > 0 { // Its near servers have all failed.
+			return request.NewTier(append(members, silent...))
 		}
 		return newRankedTier(members, 0)
+	}
+	// Silent members have used up the retry budget, so each further liar would cost a second.
+	if e.policy.IsPrepaid && len(e.silentHolders) > 0 {
+		others, silent := e.splitSilentMembers(cache.SampleKnownMembers(id, epoch.MaxCohortSize))
+		if len(silent) >= retryCallCount && len(others) >= retryCallCount && e.client.sweepReserve.AllowN(time.Now(), retryCallCount-1) {
+			e.policy.InitialCount = retryCallCount
+		}
 	}
 	backoff := newBackoff()
 	e.policy.PlanPass = func(ctx context.Context, _ error) *request.Pass {
@@ -264,10 +274,11 @@ func (e exchange[Response]) askAnyServer(ctx context.Context, shard int) error {
 	if e.isSpread {
 		r.holders = e.client.listAllHolders(r)
 	}
-	if e.askHoldersFirst(ctx, r) == nil {
+	holderErr := e.askHoldersFirst(ctx, r)
+	if holderErr == nil {
 		return nil
 	}
-	return e.askMembers(ctx, shard, len(r.holders) > 0)
+	return e.withHolderError(holderErr).askMembers(ctx, shard, len(r.holders) > 0)
 }
 
 // askHoldersFirst is askHolders within half of the time of ctx.

@@ -26,11 +26,12 @@ func (c *Client) FetchKey(ctx context.Context, pin *Pin, shard int, position mer
 		return KeyResult{}, nil
 	}
 	r := c.planShardRoute(pin, shard)
-	if c.newKeyExchange(pin, shard, position, &result).askHoldersFirst(ctx, r) == nil {
+	holderErr := c.newKeyExchange(pin, shard, position, &result).askHoldersFirst(ctx, r)
+	if holderErr == nil {
 		return result, nil
 	}
 	if pin, err = c.AttachHashes(ctx, pin, SourceMembers); err == nil {
-		err = c.newKeyExchange(pin, shard, position, &result).askMembers(ctx, shard, len(r.holders) > 0)
+		err = c.newKeyExchange(pin, shard, position, &result).withHolderError(holderErr).askMembers(ctx, shard, len(r.holders) > 0)
 	}
 	return result, err
 }

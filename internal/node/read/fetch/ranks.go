@@ -153,7 +153,7 @@ func (c *Client) fetchBatch(ctx context.Context, topicRoute *route, pin *Pin, ba
 	// Holders that merely lag are no sign of liars. Liars can imitate them, so one call still uses the reserve, and its success pays for four more.
 	areHoldersLagging := unavailableCount.Load() == callCount.Load() && pin.IsComplete(c.Now())
 	errs := c.sweepShards(ctx, pin, holderErr, len(batch), func(pin *Pin, i int) error {
-		shard := c.newRankExchange(pin, batch[i:i+1], nil, false)
+		shard := c.newRankExchange(pin, batch[i:i+1], nil, false).withHolderError(holderErr)
 		shard.policy.IsPrepaid = len(r.holders) == 0 || (!areHoldersLagging || i == 0) && c.sweepReserve.Allow()
 		return shard.askMembers(ctx, batch[i].Shard, true)
 	})

@@ -48,7 +48,7 @@ func (c *Client) FetchTags(ctx context.Context, pin *Pin, tags []string) []snaps
 					if results[i].Shards[shards[index]] = proveUntagged(&pin.Shards[shards[index]], tag); results[i].Shards[shards[index]].Path != nil {
 						return nil
 					}
-					return c.newTagExchange(pin, shards[index:index+1], &results[i]).askMembers(ctx, shards[index], false)
+					return c.newTagExchange(pin, shards[index:index+1], &results[i]).withHolderError(err).askMembers(ctx, shards[index], false)
 				})
 				return nil
 			})
