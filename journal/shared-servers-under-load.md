@@ -41,6 +41,18 @@ We did not run the four parts of the second row alone. The split topic's own p50
 **The cost** is the reserve: about 2,000 servers for the target's 10,000 lookups/s instead of 740 (calculated). With their updates and downloads, peers sent 47 to 59 kB per lookup during the ramp instead of 36 to 44.
 A slot of the large stripe has about 72 kB (calculated): 40 kB of renewals, 27 kB of index elements, and one certificate for each of the 15 cohorts that [root topics](split-bursts.md).
 
+## A refusal by near withholding members
+
+`TestLyingSharedServersCannotForceRefusal` refused a lookup once in CI, and in none of about 820 further runs. Seven of its 20 members are near and withhold records. Tests of each step found two faults.
+
+| Fault | Rate | Fix |
+|---|---|---|
+| **A seeker found no shared server although half of them ran.** While its group started, it fell back on a page that contained that group. If the first wave drew only those slots, it gave up for 12 s | 2 of 8,720 seekers | The fallback ends before the seeker's own group: 0 of 20,721 |
+| **Without shared servers, the sweep repeated the failed pass.** The five nearest members used up the retry budget. The engine penalizes silence only when another server answers, so the sweep asked the same members again, one per second | 20 of 20 runs of `TestNearWithholdingMembersCannotForceRefusal`, with the error of CI | The sweep asks silent holders last and the others in random order. For records, the reserve pays for three at once |
+
+The second fault needs no shared server: five near lying members could refuse any lookup of an unsplit topic. We did not make the engine avoid the silent servers of every failed request, because an overload would then cost a seeker its proven servers.
+Key, tag and shard requests get the new order, but still one call per token.
+
 ## What failed
 
 - **Groups alone made it worse.** With 16 servers, half of the seekers took the first group, which is all parents, three of them on slow uplinks. Parents must be a minority, and must refuse seekers.

@@ -157,11 +157,11 @@ func (c *Client) refreshServers(ctx context.Context, set *resolver.ReplicaSet, k
 	}
 	// While its group starts, a client takes earlier servers. It still moves later, because all clients would otherwise keep those that started first.
 	if len(known.addresses) < minSharedServerCount {
-		slot := known.slot
-		if known.isMoving {
-			slot = rand.N(slot/2 + 1)
+		slot, endSlot := known.slot, known.serverCount
+		if known.isMoving { // The slots of the starting group could otherwise fill the first wave.
+			slot, endSlot = rand.N(slot/2+1), cmp.Or(slot/message.ServerGroupSize*message.ServerGroupSize, endSlot)
 		}
-		c.addSharedServers(ctx, set, list, &known.serverChoice, slot)
+		c.addSharedServers(ctx, set, list, &known.serverChoice, slot, endSlot)
 	}
 	known.addresses = known.addresses[:min(len(known.addresses), sharedServerCount)]
 	return known.isMoving || len(known.addresses) < minSharedServerCount
@@ -192,10 +192,10 @@ func (s *serverChoice) updateSlot(serverCount int) {
 func (c *Client) moveToGroup(ctx context.Context, set *resolver.ReplicaSet, list epoch.ListID, choice *serverChoice) {
 	const drawCount = 2
 	for range drawCount {
-		candidates := c.listSharedCandidates(ctx, set, list, choice, choice.slot, message.ServerGroupSize)
+		candidates := c.listSharedCandidates(ctx, set, list, choice, choice.slot, message.ServerGroupSize, choice.serverCount)
 		if len(candidates) <= message.ServerGroupSize-minSharedServerCount && len(choice.addresses) >= minSharedServerCount { // It is the client's own group.
 			choice.slot = (choice.slot + message.ServerGroupSize) % choice.serverCount
-			candidates = c.listSharedCandidates(ctx, set, list, choice, choice.slot, message.ServerGroupSize)
+			candidates = c.listSharedCandidates(ctx, set, list, choice, choice.slot, message.ServerGroupSize, choice.serverCount)
 		}
 		idle, crowded := c.probeSharedServers(ctx, list, candidates)
 		switch servers := slices.Concat(idle, crowded); {
@@ -216,10 +216,10 @@ func (c *Client) moveToGroup(ctx context.Context, set *resolver.ReplicaSet, list
 	choice.isMoving, choice.checksLoadAt = false, time.Now().Add(failedMoveDelay)
 }
 
-// addSharedServers completes choice.addresses from the page of slot, the idle servers of each wave first. A first wave without
+// addSharedServers completes choice.addresses from the page of slot up to endSlot, the idle servers of each wave first. A first wave without
 // any server ends that if the page has several more candidates, because it is then probably starting.
-func (c *Client) addSharedServers(ctx context.Context, set *resolver.ReplicaSet, list epoch.ListID, choice *serverChoice, slot int) {
-	candidates := c.listSharedCandidates(ctx, set, list, choice, slot, epoch.ListPageLength)
+func (c *Client) addSharedServers(ctx context.Context, set *resolver.ReplicaSet, list epoch.ListID, choice *serverChoice, slot, endSlot int) {
+	candidates := c.listSharedCandidates(ctx, set, list, choice, slot, epoch.ListPageLength, endSlot)
 	for candidates = candidates[:min(len(candidates), maxSharedProbeCount)]; len(candidates) > 0 && len(choice.addresses) <= minSharedServerCount; {
 		waveLength := min(sharedServerCount+1-len(choice.addresses), len(candidates))
 		idle, crowded := c.probeSharedServers(ctx, list, candidates[:waveLength])
@@ -230,11 +230,11 @@ func (c *Client) addSharedServers(ctx context.Context, set *resolver.ReplicaSet,
 	}
 }
 
-// listSharedCandidates returns the serving hosts in the aligned range of rangeLength slots that contains slot, in random order. It
+// listSharedCandidates returns the hosts before endSlot in the aligned range of rangeLength slots that contains slot, in random order. It
 // omits choice.addresses. Those that have failed this client come last.
-func (c *Client) listSharedCandidates(ctx context.Context, set *resolver.ReplicaSet, list epoch.ListID, choice *serverChoice, slot, rangeLength int) []netip.AddrPort {
+func (c *Client) listSharedCandidates(ctx context.Context, set *resolver.ReplicaSet, list epoch.ListID, choice *serverChoice, slot, rangeLength, endSlot int) []netip.AddrPort {
 	start := slot / rangeLength * rangeLength
-	hosts, _ := set.FetchCandidates(ctx, c.config.Resolver.Lists(), int(list.Region), start, min(start+rangeLength, choice.serverCount), choice.addresses...) // A retry follows.
+	hosts, _ := set.FetchCandidates(ctx, c.config.Resolver.Lists(), int(list.Region), start, min(start+rangeLength, endSlot), choice.addresses...) // A retry follows.
 	candidates := slices.DeleteFunc(resolver.SampleAddresses(hosts, len(hosts)), func(candidate netip.AddrPort) bool {
 		return slices.Contains(choice.addresses, candidate) || c.engine.GetPeer(candidate).IsAvoided()
 	})
