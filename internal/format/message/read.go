@@ -82,7 +82,7 @@ type AbsentKeys struct {
 // Capacity is a server's unverified statement of how well it can serve a topic's records.
 type Capacity struct {
 	_ struct{} `cbor:",toarray"`
-	// ServesRecords is set if it holds every shard and has bandwidth to spare.
+	// ServesRecords is set if it holds every shard and has bandwidth to spare. A PinResponse that omits a redundant proof ignores the bandwidth.
 	ServesRecords bool
 	// IsIdle invites redundant requests, which shorten the slowest lookups.
 	IsIdle bool

@@ -137,6 +137,9 @@ func (c *Client) newHintedPass(tiers []request.Tier, areIdle bool) *request.Pass
 
 // planVerifiedPass asks random servers of the descriptor, because hints may lead only to liars.
 func (s *pinSearch) planVerifiedPass(ctx context.Context) *request.Pass {
+	if pass := s.planReplacementPass(); pass != nil {
+		return pass
+	}
 	switch isLast := s.stalePassCount == verifiedPassCount; {
 	case !time.Now().Before(s.settleAt), isLast && s.pendingCount.Load() == 0:
 		s.isStallConfirmed = isLast && s.getRemainingWait() == 0 && s.replies.isConclusive()
@@ -154,7 +157,7 @@ func (s *pinSearch) planVerifiedPass(ctx context.Context) *request.Pass {
 	}
 	isWave := s.stalePassCount == 0 && s.endWave != nil
 	planned := s.buildPinRequest(false)
-	planned.replies = s.replies
+	planned.replies, planned.reserve = s.replies, s.reserve
 	// Unless s.isStrict, members must repeat an offer that lacks its hashes, because any replayed manifest beats it once its tree has expired.
 	if best := s.selectOffer(ctx); best != nil && (s.isStrict || !best.hasOutdatedEntries() && best.HasHashes() && (!isWave || !s.needsMajority(best))) {
 		planned.KnownTimestamp = best.Proof.Certificate.Checkpoint.Timestamp
@@ -229,6 +232,8 @@ type pinRequest struct {
 	lacksNearServers bool
 	// replies is nil except in a verified pass.
 	replies *verifiedReplies
+	// reserve holds the reserve replicas that the pass can ask.
+	reserve []netip.AddrPort
 	isSent  atomic.Bool
 }
 

@@ -68,8 +68,8 @@ func (s *pinSearch) locateVerifiedServers(ctx context.Context) []request.Tier {
 		return nil
 	}
 	if s.isStrict && r.replicaSet != nil {
-		if replicas := c.findProvenReplicas(ctx, r); replicas != nil {
-			s.hasProvenReplicas = true
+		if replicas, reserve := c.findProvenReplicas(ctx, r); replicas != nil {
+			s.hasProvenReplicas, s.reserve = true, reserve
 			return []request.Tier{s.newUnaskedTier(replicas), request.NewTier(r.holders)}
 		}
 	}

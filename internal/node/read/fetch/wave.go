@@ -32,6 +32,9 @@ type verifiedReplies struct {
 	// areServersVerified is false if the first pass had only referrals, which liars can choose.
 	areServersVerified         bool
 	answerCount, overloadCount atomic.Int32
+	// denialCount reserve replicas have reported no snapshot, and planReplacementPass has planned replacementCount calls for them.
+	denialCount      atomic.Int32
+	replacementCount int
 
 	mutex sync.Mutex
 	// servers have answered, in this order. offered omits those that were asked only for later versions.

@@ -43,9 +43,10 @@ func (s *Service) handlePin(ctx context.Context, client netip.AddrPort, request 
 		view.proof, view.isFromSeat = requested, false
 	}
 	response := &message.PinResponse{Proof: view.proof, Capacity: view.describeCapacity()}
+	isOmitted := view.proof != nil && isRedundant(view.proof, request, s.fetcher.Now())
 	switch {
 	case view.proof == nil:
-	case isRedundant(view.proof, request, s.fetcher.Now()):
+	case isOmitted:
 		response.Proof = nil
 	case view.isOverloaded(), view.isFromSeat && !response.ServesRecords && view.hasManyReplicas() && view.holdsRecords() && request.ReplicaCount == 0:
 		// The keys of a first snapshot are a third of a lookup's bytes, so a busy member leaves them to the replicas.
@@ -62,6 +63,9 @@ func (s *Service) handlePin(ctx context.Context, client netip.AddrPort, request 
 	headers := s.attachHeaders(request, response, view.computeSpillProbability() > 0)
 	s.attachKeys(request, response)
 	s.attachReferrals(&view, request, response, headers)
+	if isOmitted { // Otherwise a busy replica would be indistinguishable from one that is starting.
+		response.ServesRecords = view.holdsRecords()
+	}
 	s.servedAt.Store(s.fetcher.Now())
 	s.startPrefetch()
 	return response, nil

@@ -1,0 +1,48 @@
+package server_test
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/cohortnet/internal/format/message"
+	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/node/read/seeker"
+	"example.com/cohortnet/internal/testing/long"
+	"example.com/cohortnet/internal/testing/testnet/linknet"
+	"example.com/cohortnet/internal/testing/testnet/readnet"
+)
+
+// A liar keeps the last candidate running, and feigns 100 introduction requests per second.
+func TestFeignedDemandGetsNoIdleCandidateIntroduced(t *testing.T) {
+	long.Require(t)
+	runWithReplicas(t, newReserveOptions(), func(t *testing.T, network *readnet.Network) {
+		const reserveCount, candidateCount = 80, 160
+		last, liar := linknet.GetAddress(readnet.MemberCount+candidateCount-1), network.GetPeerClient(0)
+		var reserve []netip.AddrPort
+		for index := range reserveCount {
+			reserve = append(reserve, linknet.GetAddress(readnet.MemberCount+index))
+		}
+		recipients := slices.Repeat([]netip.AddrPort{network.Genesis.Authorities[0].Address}, 50)
+		introducedCount := 0
+		for range 50 {
+			rpc.ActivateReplica.Send(liar, &message.ReplicaActivation{Topic: network.Topic, ReplicaCount: candidateCount}, last, last, last)
+			rpc.Introduce.CallEach(t.Context(), liar, recipients, &message.IntroductionRequest{Topic: network.Topic}, func(_ int, reply *message.Introduction, err error) {
+				for index := 0; err == nil && index < len(reply.Servers); index++ {
+					if introducedCount++; !slices.Contains(reserve, reply.Servers[index]) {
+						t.Errorf("server=%s is beyond reserveCount=%d", reply.Servers[index], reserveCount)
+					}
+				}
+			})
+			if result, err := network.NewSeeker().Sample(t.Context(), network.Topic, seeker.SampleOptions{Count: 2}); err != nil || len(result.Providers) != 2 {
+				t.Fatalf("result=%+v, err=%v, expected 2 providers", result, err)
+			}
+			time.Sleep(500 * time.Millisecond)
+		}
+		status, err := rpc.DescribeReplica.Call(t.Context(), liar, last, &message.ServerProbe{Topic: network.Topic})
+		if t.Logf("status=%+v, introducedCount=%d, replicaCount=%d", status, introducedCount, network.CountReplicas()); err != nil || !status.ServesRecords || introducedCount == 0 {
+			t.Errorf("err=%v, expected introductions and a running last candidate", err)
+		}
+	})
+}
