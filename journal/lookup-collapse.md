@@ -49,6 +49,26 @@ A manifest with an outdated entry used to disable the request for later snapshot
 **No growth while refused.** The first version held every topic. With an unsplit topic, 20 members and 200 lookups/s, it started 0 instead of 30 replicas in a stall,
 but the recovery then took 1,717 instead of 403 kbit/s from the busiest member. So a topic without replicas still starts some. The gain for split topics is not measured.
 
+## Review
+
+**A starting reserve weakened the search.** Only 2 of its 6 verified calls could find a snapshot. Each reserve replica that reports none now causes calls to base replicas: 2*k* + 1 for *k* reports, and at most six.
+The table has 24 misled seekers, 20% liars, and no snapshot at any honest reserve replica.
+
+| | Runs | False refusals | Pins at honest base replicas in a stall |
+|---|---|---|---|
+| Before | 3 | 7 of 72 | 35 to 39 |
+| After | 16 | 0 of 384 | 133 to 156 |
+
+By calculation, a false refusal then has probability 8e-5, against 6e-5 with base replicas alone and 7e-4 with one call per report. Liars that all report no snapshot add 2.2 calls to base replicas per search on average.
+Six calls after any report would add 3.5. A busy replica that omitted a redundant proof looked like a starting one, so it now sets `ServesRecords`. No test covers that flag under load.
+Reserve replicas that are silent, or stale while the base replicas are current, cause no further call.
+
+**The first partial lookup after strict ones** had full coverage in 960 of 960 cases, with hinted liars that offered a narrow manifest at once or after 2 s. Without its own wave, 9 of 24 had the liars' manifest.
+It waits for at most 600 ms, so if the honest servers are slower than that, it still returns the liars' manifest, with its true coverage.
+
+**Liars did not hold the growth.** A server judges only its own snapshot. With every fifth candidate silent, 80 replicas grew to 141 to 151 in 15 s, and stayed at 80 in a real stall.
+One feigned request for records per 5 s lifts a server's hold, which only restores the earlier behavior.
+
 ## Tried or considered, and not kept
 
 | Option | Result |

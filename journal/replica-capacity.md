@@ -50,6 +50,14 @@ The last window offers each replica the same share of its budget as 7,500 lookup
 | Starting with only the base replicas | p50 / p99 of the first window were 752 / 2,760 ms, against 280 / 1,872 with the reserve |
 | Referrals without the parents | Not built: reports go to the referrals, so the parents would see no load |
 
+## Review
+
+A liar kept the last of 160 candidates running, and feigned 100 introduction requests per second for 25 s. In each of 10 runs, none of 40,000 introduced servers was beyond the reserve of 80,
+all 50 first lookups were complete, and no further replica started.
+
+That replica does report 159 replicas, of which 79 are idle. A seeker reaches it only through a liar, who could send the same referrals itself. We did not measure how far such seekers' claims then spread.
+By the code, feigned requests can also make an authority introduce the unsurveyed replicas of a prefix, and delay the surveys of topics with fewer requests.
+
 ## Not solved
 
 - The first 15 s of a jump from no load have only the reserve, and a p99 of 1.4 to 2.1 s.

@@ -1,6 +1,9 @@
+//go:build long
+
 package server_test
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
@@ -45,4 +48,35 @@ func TestFeignedDemandGetsNoIdleCandidateIntroduced(t *testing.T) {
 			t.Errorf("err=%v, expected introductions and a running last candidate", err)
 		}
 	})
+}
+
+// Every fifth candidate answers nothing, so its children lose their parent. Only a real stall holds the growth.
+func TestSilentParentsDoNotHoldGrowth(t *testing.T) {
+	long.Require(t)
+	const reserveCount, minGrownCount = 80, 100
+	for _, isStalled := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isStalled=%t", isStalled), func(t *testing.T) {
+			runWithReplicas(t, newReserveOptions(), func(t *testing.T, network *readnet.Network) {
+				network.SetCondition(readnet.Condition{IsStalled: isStalled})
+				network.Intercept(func(peerIndex int, _, response []byte) []byte {
+					if peerIndex >= readnet.MemberCount && (peerIndex-readnet.MemberCount)%5 == 0 {
+						return nil
+					}
+					return response
+				})
+				time.Sleep(15 * time.Second)
+				report := &message.ServerProbe{Topic: network.Topic, ReplicaCount: reserveCount, Weight: 100}
+				for range 1500 {
+					for _, index := range []int{1, 31, 62} {
+						network.ServeRequest(t.Context(), readnet.MemberCount+index, rpc.ProbeServer.EncodeRequest(network.GetPeerClient(0), report))
+					}
+					time.Sleep(10 * time.Millisecond)
+				}
+				replicaCount := network.CountReplicas()
+				if t.Logf("replicaCount=%d", replicaCount); replicaCount >= minGrownCount == isStalled {
+					t.Errorf("expected minGrownCount=%d replicas exactly without a stall", minGrownCount)
+				}
+			})
+		})
+	}
 }

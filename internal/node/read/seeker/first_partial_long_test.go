@@ -1,3 +1,5 @@
+//go:build long
+
 package seeker_test
 
 import (
@@ -51,7 +53,7 @@ func checkFirstPartialSample(t *testing.T, idleDuration, liarDelay time.Duration
 			})
 		}
 		offerNarrow(0)
-		sampleOnce(network, clients)
+		_, _ = sampleOnce(network, clients) // These strict lookups are refused.
 		time.Sleep(idleDuration)
 		offerNarrow(liarDelay)
 		narrowCount := 0
