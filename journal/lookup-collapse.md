@@ -63,8 +63,9 @@ By calculation, a false refusal then has probability 8e-5, against 6e-5 with bas
 Six calls after any report would add 3.5. A busy replica that omitted a redundant proof looked like a starting one, so it now sets `ServesRecords`. No test covers that flag under load.
 Reserve replicas that are silent, or stale while the base replicas are current, cause no further call.
 
-**The first partial lookup after strict ones** had full coverage in 960 of 960 cases, with hinted liars that offered a narrow manifest at once or after 2 s. Without its own wave, 9 of 24 had the liars' manifest.
-It waits for at most 600 ms, so if the honest servers are slower than that, it still returns the liars' manifest, with its true coverage.
+**The first partial lookup after strict ones** had full coverage in all but one of 1,152 cases, with hinted liars that offered a narrow manifest at once or after 2 s. Without its own wave, 9 of 24 had the liars' manifest.
+It waits for at most 600 ms, so if the honest servers are slower than that, it still returns the liars' manifest, with its true coverage. We did not diagnose the one case.
+Its search also confirmed the stall again, which postponed the next renewal: `TestStaleSnapshotIsNeverComplete` failed 7 of 40 runs. It now ends with its wave unless a renewal is due, and 117 of 117 passed.
 
 **Liars did not hold the growth.** A server judges only its own snapshot. With every fifth candidate silent, 80 replicas grew to 141 to 151 in 15 s, and stayed at 80 in a real stall.
 One feigned request for records per 5 s lifts a server's hold, which only restores the earlier behavior.

@@ -158,6 +158,8 @@ func (c *Client) startStallSearch(topic record.TopicID, s *stall) {
 		return
 	}
 	s.servesPartial = !isStrict
+	// If no renewal is due, a second pass would only postpone the next one, and so prolong the refusals after the stall.
+	endsWithWave := needsBestOffer && time.Since(s.confirmedAt) < c.getRoundInterval()
 	search := &stallSearch{endsWithOffer: !needsBestOffer && time.Since(s.confirmedAt) < recentSlotCount*c.getRoundInterval()}
 	waitTimeout := c.config.Options.Timeout
 	if search.endsWithOffer {
@@ -171,7 +173,7 @@ func (c *Client) startStallSearch(topic record.TopicID, s *stall) {
 	isStarted := c.tasks.startTask(c.config.Options.Timeout, func(ctx context.Context) {
 		defer search.endWait()
 		renewal := &pinSearch{topic: topic, isRenewal: true, isStrict: isStrict, startsWithWave: isLikelyStalled, hasMajority: hasMajority, responders: responders}
-		renewal.endWave = func() bool { search.endWait(); return false }
+		renewal.endWave = func() bool { search.endWait(); return endsWithWave && len(renewal.offers) > 0 }
 		pin, err := c.runSearch(ctx, renewal)
 		c.stalls.mutex.Lock()
 		defer c.stalls.mutex.Unlock()

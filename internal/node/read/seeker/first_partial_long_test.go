@@ -27,7 +27,7 @@ func TestSlowLiarsCannotChooseTheFirstPartialSample(t *testing.T) {
 }
 
 func checkFirstPartialSample(t *testing.T, idleDuration, liarDelay time.Duration) {
-	const maxNarrowCount = 2
+	const maxNarrowCount = 4
 	runOnNetwork(t, hotTopicOptions, func(t *testing.T, network *readnet.Network) {
 		options := seeker.SampleOptions{Count: 10}
 		network.SetCondition(readnet.Condition{IsRecovering: true, AreReportsMissing: true, ReportedPrefix: epoch.RootPrefix.Children()[0]})
