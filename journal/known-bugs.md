@@ -70,7 +70,8 @@ Scripts are in `test/knownissues`. `go test -timeout 30m ./... -v | grep 'known 
 - Seeds 1642, 3301 and 9348 of the simulation's sweep miss the 15 s bound on receipts, with liars only ([congestion](congestion.md)).
 - Restarts by SIGKILL can exceed a cohort's margin, and with a new port they can cost it its seal ([D19](bugs/d19-rolling-restarts.md)).
 - About 2% of first lookups pin a manifest that all liars offer and honest replicas lack, and take 1 to 3 s ([version confirmation](version-confirmation.md)).
-- A large topic [collapses after a jump in load](where-the-time-goes-lists.md#four-times-the-topic), and small topics are slow in that scenario.
+- A large topic [collapses when its hosts run out of CPU time](where-the-time-goes-stripes.md), and had not recovered 75 s after its load halved.
+- A restored ledger [halts if no host of its roster sample returns](sampled-roster-review.md). The authorities' heap [may grow with short-lived topics](test-margins.md).
 - If only the root cohort stalls, a hidden last manifest [empties partial samples](redraws.md#a-hidden-last-manifest) once per seeker, or while half of the answering servers lie.
 - Partial samples take over 1 s too often at the start of an outage and around draws, and `complete_by` is a loose bound of over 70 minutes ([redraws](redraws.md)).
 - A busy topic that merges to one shard [saturates its members](split-bursts.md). A seeker that seldom visits a split topic of over four shards needs three or four round trips.

@@ -58,3 +58,42 @@ Three things stand in the way:
 ## A second run
 
 Question: after the fixes that this run led to, does a striped topic serve a rising load, keep its goodput without spare CPU time, and recover? The remaining budget covers 80 machines, which `meshwork-recovery` is sized for.
+
+One run of ed891adf, with profiles, on 336 cores at 3 to 8% steal time. It has the changes of [replica capacity](replica-capacity.md) and of [the collapse](lookup-collapse.md). The sources of the columns are as above.
+The checker found no violation in the seven machines' 126,034 lookups.
+
+| From second | Hot lookups/s | Complete: hot; small topics | Hot p50 / p99, ms | Replicas: fresh; stale; starting | Records signed; saved, per second | Cores: peers; seekers; idle | Idle share of the median machine |
+|---|---|---|---|---|---|---|---|
+| −30 | 920 | 100%; 100% | 245 / 473 | 652; 0; 29 | 610; 530 | 75; 31; 158 | |
+| 0 | 1,650 | 100%; 100% | 142 / 369 | 878; 4; 27 | 920; 860 | 97; 27; 149 | 43% |
+| 10 | 2,160 | 99.3%; 99.9% | 248 / 2,773 | 933; 3; 230 | 980; 830 | 131; 36; 90 | 24% |
+| 20 | 2,730 | 66.2%; 95.3% | 2,064 / 4,871 | 1,039; 126; 249 | 1,010; 730 | 128; 51; 63 | 15% |
+| 30 | 3,130 | 8.4%; 94.8% | | 790; 500; 321 | 1,170; 710 | 127; 68; 43 | 10% |
+| 80 | 4,600 | 0%; 51.3% | | 374; 2,699; 272 | 2,370; 430 | 122; 79; 33 | |
+| 200, at half the load | 2,290 | 0%; 19.3% | | 2,392; 1,180; 13 | | 137; 50; 51 | |
+
+**The early refusals are gone, but the collapse is not, and it had not ended 75 s after the load halved.** The warm-up was lighter than in the first run, 11 against 17 hot lookups/s per machine, so the two are not a controlled comparison.
+
+Both collapses began once the machines had about a quarter of their CPU time left, and in both the receipts fell behind no later than 20 s after the lookups did. Here three loads coincided: the lookups, 230 replicas that started at once,
+and a peak of renewals at twice the earlier rate. The 100,000 providers then sat in 17 cohorts. We infer, and have not shown, that this sustains the collapse: late cohorts make providers sign and escalate more,
+which costs every member CPU time whether or not seekers ask. Peers took more cores at half the load than at the peak.
+
+| Share of CPU time from 0 to 220 s, mostly in the collapse, on five machines | Peers | Seekers |
+|---|---|---|
+| Seats: all work under the driver's mutex | 25% | |
+| of which checking the entries of batches | 8% | |
+| Certificates, in any role | 13% | 29% |
+| of which summing and decoding signers' keys | 4% | 10% |
+| Receiving datagrams, with the emulator | 14% | 8% |
+| Providers | 7%, and 5% for checking replies | |
+| Replicas' downloads | 6% | |
+| Serving deltas | 5%, of which 2% compute fingerprints for repairs | |
+| Garbage collection | 7% | |
+| Searching for a snapshot | | 44% |
+
+No function dominates. What we would try next, in this order:
+
+1. Reproduce it on one machine, with real processes on few cores: `write-collapse` with a hot topic and a rising load. Virtual time has no CPU limit on reads, which is why no model showed it.
+2. Find what keeps cohorts down at half the load. [The hold](hold.md) was rejected on a single starved cohort, not on this case.
+3. Limit the starts of replicas by the hosts' spare CPU time, and stop shared servers from multiplying while their cohorts are late.
+4. Compare a lower `cohort_capacity`. Cohorts hold about 6,500 records here, and about 2,500 in the third release, which kept half of its lookups in a similar overload.
