@@ -71,6 +71,7 @@ Scripts are in `test/knownissues`. `go test -timeout 30m ./... -v | grep 'known 
 - Restarts by SIGKILL can exceed a cohort's margin, and with a new port they can cost it its seal ([D19](bugs/d19-rolling-restarts.md)).
 - About 2% of first lookups pin a manifest that all liars offer and honest replicas lack, and take 1 to 3 s ([version confirmation](version-confirmation.md)).
 - A large topic [collapses when its hosts run out of CPU time](where-the-time-goes-stripes.md), and had not recovered 75 s after its load halved.
+- With silent shared servers, a lookup rarely takes 2.6 to 3.5 s. That fails `TestLyingSharedServersCannotForceRefusal/silent` in about 0.3% of its runs. The cause is unknown.
 - A restored ledger [halts if no host of its roster sample returns](sampled-roster-review.md). The authorities' heap [may grow with short-lived topics](test-margins.md).
 - If only the root cohort stalls, a hidden last manifest [empties partial samples](redraws.md#a-hidden-last-manifest) once per seeker, or while half of the answering servers lie.
 - Partial samples take over 1 s too often at the start of an outage and around draws, and `complete_by` is a loose bound of over 70 minutes ([redraws](redraws.md)).

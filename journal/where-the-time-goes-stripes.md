@@ -97,3 +97,19 @@ No function dominates. What we would try next, in this order:
 2. Find what keeps cohorts down at half the load. [The hold](hold.md) was rejected on a single starved cohort, not on this case.
 3. Limit the starts of replicas by the hosts' spare CPU time, and stop shared servers from multiplying while their cohorts are late.
 4. Compare a lower `cohort_capacity`. Cohorts hold about 6,500 records here, and about 2,500 in the third release, which kept half of its lookups in a similar overload.
+
+## One quiet machine
+
+`cohortnet-bench run scenarios/five-regions.json --peer-processes 8` on 32 cores, the builds alternating. Its hot topic has no stripes. Every lookup was complete, every write was saved, and there was no violation.
+
+| Three runs | cdaa3aa | ed891adf |
+|---|---|---|
+| Steal time, % | 0.1, 10.7, 1.7 | 6.9, 0.6, 0.2 |
+| p99 of the hot topic, ms | 217, 228, 205 | 178, 189, 171 |
+| p99 of small topics | 376, 379, 376 | 142, 145, 145 |
+| p99 of first-time seekers | 636, 649, 656 | 357, 354, 354 |
+| p50 of the hot topic | 101, 105, 101 | **105, 105, 105** |
+| CPU ms per lookup | 18.9, 28.7, 21.2 | 20.8, 20.0, 19.9 |
+| Memory of all peers, MiB | 5,547, 5,562, 5,662 | **6,603, 6,236, 6,324** |
+
+CPU time shows no gain. The hot topic's p99 was 155 to 178 ms with [e92dfd79](where-the-time-goes-lists.md), so it may have become worse; those two builds did not alternate.
