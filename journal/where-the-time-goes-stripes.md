@@ -91,12 +91,46 @@ which costs every member CPU time whether or not seekers ask. Peers took more co
 | Garbage collection | 7% | |
 | Searching for a snapshot | | 44% |
 
-No function dominates. What we would try next, in this order:
+No function dominates. Before the closer analysis below, we planned:
 
 1. Reproduce it on one machine, with real processes on few cores: `write-collapse` with a hot topic and a rising load. Virtual time has no CPU limit on reads, which is why no model showed it.
 2. Find what keeps cohorts down at half the load. [The hold](hold.md) was rejected on a single starved cohort, not on this case.
 3. Limit the starts of replicas by the hosts' spare CPU time, and stop shared servers from multiplying while their cohorts are late.
 4. Compare a lower `cohort_capacity`. Cohorts hold about 6,500 records here, and about 2,500 in the third release, which kept half of its lookups in a similar overload.
+
+## What sustains the collapse
+
+**Measured**, with writes from 20 machines:
+
+- **Handovers leave no time with all cohorts working.** A successor's first receipt came 5 to 6 s after its activation, also when epoch 2 began. From the handover at 20 s, which coincides with the onset, it took 16 to 35 s. One starts every 19 s, so these gaps cover seconds 20 to 205. Other cohorts slowed too.
+- **The backlog peaked only at 200 s**, with 45,000 late providers. Then 87% of signed records replaced an unsaved one, 12 s old, and 14 of 18 cohorts gave no complete result.
+- **The renewal peak is the scenario's.** Registering 505 providers/s made first and second renewals overlap: 1,020/s against a steady 770.
+- **Replicas of all kinds** peaked at 4,800, about 1,000 of them over 30 s old. Histories do not name their topics.
+
+| Peers' CPU time, 0 to 220 s | Share |
+|---|---|
+| Envelopes | 16% |
+| of which records, all singly without AVX-512; certificates; scanning the state for the flag | 5.9%; 3.1%; 1.2% |
+| Submissions and escalations, without transport; forwards | 2.4%; 0.3% |
+| Tickets at members | under 0.8% |
+| Providers; of which checking replies | 11%; 4.8% |
+| State transfer between members | 3.3% |
+| Replicas and serving reads | 24% |
+| of which repairs and joining pages; shared stripes | 4.6%; 3.8% |
+
+**Inferred:**
+
+- Every original cohort holds a hot shard, so one gap refuses the whole topic.
+- Peers were starved throughout: they gained 27 cores when seekers released 35.
+- Members hardly repeat verification. They spend 70 µs per saved record and 1.9 ms on certificates per slot, under twice the benchmarks of one check. Parallel rounds were not counted.
+- The directory followed its rule. Long leases count half, so 116,000 providers fill 17 cohorts to 83%. But handovers move about 7,000 records.
+- Shared servers number about 750 by their formula. The other replicas are the hot topic's, or small topics' that busy shared servers caused. Stale shared servers poll members and verify every certificate.
+
+**Changes to try first**, with estimated savings of the peers' CPU time:
+
+1. Postpone a scheduled rotation, by a bounded time, while the previous successor has no complete checkpoint (`internal/authority/ledger/rotation.go`): 3 to 5%, and no continuous gap. Liars could force that delay, so it needs a review.
+2. Start no replica of an unsplit topic without a complete snapshot, and retire long-stale ones (`internal/node/read/server/provision.go`): 5 to 10%.
+3. Back off re-signing and resubmitting a renewal until its escalation (`internal/protocol/registration/registration.go`): 3 to 5%.
 
 ## One quiet machine
 
