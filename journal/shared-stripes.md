@@ -76,8 +76,8 @@ We deleted the neighbor lists for their results at 8,000 peers. Only a run at fu
 - **An empty cohort has the root zero,** which also meant "send the whole index", so every child verified it in every round.
 - **A cold region started too late** at 5 lookups/s: single reports gave the estimators too few samples. A seeker without servers now reports to three.
 - **0.6% of the seekers took the network for uniform,** because their first eight round trips were alike. The header's regions now decide.
-- **A first refresh ended more than 2 s after its lookup** in 9 of 160 runs, with a delay of 1 to 2 s. It takes its pages from an authority, because members hold none, so `TestConcurrentFirstLookupsShareOneIntroduction` counted a request of its warm-up seeker.
-  With 1 to 1.4 s, the latest such request of 400 runs came after 1.48 s. The number of requests is the same, but those of a simultaneous crowd are spread over less time. We did not measure that.
+- **A first refresh ended more than 2 s after its lookup** in 9 of 160 runs, so `TestConcurrentFirstLookupsShareOneIntroduction` counted a request of its warm-up seeker.
+  We first cut the delay from 1 to 2 s to 1 to 1.4 s. That was the wrong fix, because it concentrates the requests of a crowd. The test now closes that seeker.
 - **A crowd at a cold start.** 8,000 new seekers within 4 s, in one region with 1,000 topics and one authority, had a p99 of 1.6 s over their next three lookups, all complete. That run predates two of the fixes above, and we did not repeat it.
 
 ## What stands in the way

@@ -23,8 +23,8 @@ import (
 const (
 	// maxSharedProbeCount bounds the probes of one page.
 	maxSharedProbeCount = 18
-	// A refresh follows its lookup after refreshDelay plus up to refreshJitter, so a client that exits after one lookup causes none.
-	refreshDelay, refreshJitter = time.Second, 400 * time.Millisecond
+	// A refresh follows its lookup after refreshDelay to twice that, so a client that exits after one lookup causes none.
+	refreshDelay = time.Second
 	// While a region's servers start, a refresh is repeated up to maxRefreshRetryCount times, each after about refreshRetryDelay.
 	// A client without servers makes twice as many retries if the region is not quiet, because a large stripe takes longer.
 	maxRefreshRetryCount = 3
@@ -83,7 +83,7 @@ func (c *Client) keepSharedServers(r *route, pin *Pin) {
 	}
 	region := c.getRegion(set)
 	if known.lookupCount > 0 || known.loadedServer.IsValid() || region < 0 || known.listRoot != set.Lists[region].Root || len(c.selectWorking(known.addresses)) < minSharedServerCount {
-		c.scheduleRefresh(r.topic, known, refreshDelay+rand.N(refreshJitter), 0)
+		c.scheduleRefresh(r.topic, known, refreshDelay+rand.N(refreshDelay), 0)
 	}
 }
 

@@ -50,7 +50,7 @@ func runFirstLookups(t *testing.T, links *readnet.Links, test func(*testing.T, *
 			options := readnet.Options{ProviderCount: 40, Depth: depth, CohortCount: 1, CohortSize: 28, PoolSize: 32, AuthorityCount: authorityCount, Links: links}
 			runOnNetwork(t, options, func(t *testing.T, network *readnet.Network) {
 				n := &firstNetwork{Network: network, t: t, depth: depth}
-				n.requireFirstSample(0, time.Second)
+				n.requireFirstSample(0, time.Second).Close() // Its refresh of shared servers would send requests during test.
 				time.Sleep(2 * time.Second)
 				n.rewriteAuthorities(func(_ int, _, response []byte) []byte { return response })
 				test(t, n)
@@ -88,13 +88,14 @@ func (n *firstNetwork) newSeeker(clockError time.Duration, configure ...func(*se
 	return n.NewClockedSeeker(0, netem.AccessLink{}, clockError, configure...).Seeker
 }
 
-func (n *firstNetwork) requireFirstSample(clockError, maxLatency time.Duration, configure ...func(*seeker.Config)) {
+func (n *firstNetwork) requireFirstSample(clockError, maxLatency time.Duration, configure ...func(*seeker.Config)) *seeker.Seeker {
 	n.t.Helper()
-	startedAt := time.Now()
-	requireSample(n.t, n.newSeeker(clockError, configure...), n.Topic, seeker.SampleOptions{Count: 5}, 5)
+	client, startedAt := n.newSeeker(clockError, configure...), time.Now()
+	requireSample(n.t, client, n.Topic, seeker.SampleOptions{Count: 5}, 5)
 	if latency := time.Since(startedAt); latency > maxLatency {
 		n.t.Errorf("latency=%s, expected at most %s", latency, maxLatency)
 	}
+	return client
 }
 
 func (n *firstNetwork) requireNoHeaderFromAuthorities() {
