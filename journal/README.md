@@ -87,6 +87,7 @@ A *measurement* describes the commit that it names. [The specification](../spec/
 
 | Entry | Subject | Today |
 |---|---|---|
+| [near-liars](near-liars.md) | Distant members follow the failure of near servers | Stands |
 | [read-path](read-path.md) | Two round trips, over datagrams | Stands; [near-servers](near-servers.md) and [hedges](hedges.md) replace its choice of servers |
 | [clock](clock.md) | The time comes from the authorities, or else from a cohort | Stands; members now also [state their error](bugs/w7-members-state-their-error.md) |
 | [near-servers](near-servers.md) | Seekers probe for near servers, and need no descriptor | Stands; [regional-replicas](regional-replicas.md) need fewer probes |

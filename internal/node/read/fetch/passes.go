@@ -212,9 +212,11 @@ func (s *pinSearch) planRetryPass(ctx context.Context, isOverloaded bool) *reque
 	}
 	s.route = c.planRoute(s.topic)
 	s.request.Store(s.buildPinRequest(false))
-	pass.Tiers = []request.Tier{
-		newRankedTier(s.route.hints.listReplicas(), retryCallCount-1), newRankedTier(s.route.successorMembers, 1), newRankedTier(s.route.members, 1),
+	members := newRankedTier(s.route.members, 1)
+	if !isOverloaded && !s.route.isSplit && s.callCount.Load() >= hintedCallCount { // Each further near liar would cost a token of the retry budget.
+		members = c.newDistantTier(s.route.members, 1)
 	}
+	pass.Tiers = []request.Tier{newRankedTier(s.route.hints.listReplicas(), retryCallCount-1), newRankedTier(s.route.successorMembers, 1), members}
 	// An overload reply ends a pass, so the passes start with each kind of server in turn.
 	if s.failedPassCount%2 == 0 {
 		slices.Reverse(pass.Tiers)

@@ -118,9 +118,9 @@ func (c *Client) listStripeServers(topic record.TopicID) (servers []netip.AddrPo
 	return servers, serverCount
 }
 
-// selectNear deletes from peers those that are unmeasured, distant or avoided. It leaves room for the jitter of a single measurement.
+// selectNear deletes from peers those that are unmeasured, distant or avoided.
 func (c *Client) selectNear(peers []netip.AddrPort) []netip.AddrPort {
-	maxRoundTrip := computeNearLimit(c.engine.GetPaths()) * 5 / 4
+	maxRoundTrip := c.computeMaxNearRoundTrip()
 	return slices.DeleteFunc(peers, func(peer netip.AddrPort) bool {
 		state := c.engine.GetPeer(peer)
 		return state.RoundTrip == 0 || state.RoundTrip > maxRoundTrip || state.IsAvoided()
@@ -178,9 +178,9 @@ func (r *route) listSharedHolders(pin *Pin) []netip.AddrPort {
 }
 
 // planMemberPass follows the failure of the shared servers of r, which have used up the retry budget. Liars may be all of the client's
-// near servers, so it asks random members together with the nearest one. The reserve pays for them, because silence can be overload too.
+// near servers, so it asks random distant members together with the nearest one. The reserve pays for them, because silence can be overload too.
 func (c *Client) planMemberPass(r *route, isOverloaded bool) *request.Pass {
-	pass := &request.Pass{Tiers: []request.Tier{newRankedTier(r.members, 1), request.NewTier(r.members)}, MaxCallCount: hintedCallCount - 1}
+	pass := &request.Pass{Tiers: []request.Tier{newRankedTier(r.members, 1), c.newDistantTier(r.members, 0)}, MaxCallCount: hintedCallCount - 1}
 	if !isOverloaded && c.sweepReserve.AllowN(time.Now(), retryCallCount) {
 		pass.InitialCount, pass.IsFree = retryCallCount, true
 	}

@@ -2,6 +2,7 @@ package seeker_test
 
 import (
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,12 +10,11 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/node/read/seeker"
 	"example.com/cohortnet/internal/testing/adversary"
-	"example.com/cohortnet/internal/testing/netem"
 	"example.com/cohortnet/internal/testing/testnet/readnet"
 )
 
-// The seeker has no shared server, and more near members withhold records than one pass over the holders asks.
-func TestNearWithholdingMembersCannotForceRefusal(t *testing.T) {
+// runWithNearLiars runs test on a network in which every peer of region 0 is a liar, including 7 of the 20 members. The liars start honest.
+func runWithNearLiars(t *testing.T, test func(*testing.T, *readnet.TopicNetwork)) {
 	const regionCount = 5
 	links := &readnet.Links{}
 	for region := range regionCount {
@@ -27,10 +27,14 @@ func TestNearWithholdingMembersCannotForceRefusal(t *testing.T) {
 			IsLiar: func(peerIndex int) bool { return links.GetRegion(peerIndex) == 0 },
 		})
 		network.Coalition.SetBehaviors(adversary.Honest)
-		var clients []readnet.LinkedSeeker
-		for range 4 {
-			clients = append(clients, network.NewLinkedSeeker(0, netem.AccessLink{}))
-		}
+		test(t, network)
+	})
+}
+
+// The seeker has no shared server, and more near members withhold records than one pass over the holders asks.
+func TestNearWithholdingMembersCannotForceRefusal(t *testing.T) {
+	runWithNearLiars(t, func(t *testing.T, network *readnet.TopicNetwork) {
+		clients := network.NewLinkedSeekers(4, 1)
 		for _, behavior := range []adversary.Behavior{adversary.Honest, adversary.WithholdRecords} {
 			network.Coalition.SetBehaviors(behavior)
 			for _, client := range clients {
@@ -38,6 +42,33 @@ func TestNearWithholdingMembersCannotForceRefusal(t *testing.T) {
 				requireSample(t, client.Seeker, network.Topics[0], seeker.SampleOptions{Count: 5}, 5)
 				t.Logf("behavior=%s: latency=%s", behavior, time.Since(startedAt))
 			}
+		}
+	})
+}
+
+// The first pass asks five near members, and exhausts the retry budget. The budget then gains one token per second,
+// so a search that ends within 2 s has made one further call.
+func TestDistantMemberFollowsNearSilentMembers(t *testing.T) {
+	const secondTokenDelay = 2 * time.Second
+	runWithNearLiars(t, func(t *testing.T, network *readnet.TopicNetwork) {
+		clients := network.NewLinkedSeekers(8, 1)
+		for _, behavior := range []adversary.Behavior{adversary.Honest, adversary.Silent} {
+			network.Coalition.SetBehaviors(behavior)
+			var searches sync.WaitGroup
+			for _, client := range clients {
+				searches.Go(func() {
+					startedAt := time.Now()
+					_, err := client.Fetcher().PinSnapshot(t.Context(), network.Topics[0])
+					latency := time.Since(startedAt)
+					if t.Logf("behavior=%s: latency=%s", behavior, latency); err != nil || latency >= secondTokenDelay {
+						t.Errorf("err=%v, expected a snapshot within %s", err, secondTokenDelay)
+					}
+					time.Sleep(900 * time.Millisecond) // The probes end, and the refresh of shared servers has not started.
+					client.Fetcher().Close()
+					time.Sleep(2 * time.Second) // The cached snapshot expires.
+				})
+			}
+			searches.Wait()
 		}
 	})
 }
