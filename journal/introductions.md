@@ -107,6 +107,8 @@ and also completed `cold-start`, with a p99 of 387 and 391 ms. But a single exch
 - A liar's header with a false snapshot ended the first search and cancelled the other request in flight. At 80 ms on every link, the p90 was 322 ms instead of 243.
 - The generation did not show who had signed a header. With a quorum of superseded keys, any introduced peer got a complete result from its own cohort; before, the
   first header came from an authority. Introductions now name the chain of replacements. Its length would not do, because those keys can sign another chain.
+- That check read only the newest header of a response, before its verification, and the cache skips a proof whose chain it lacks. An unsigned proof that named the right chain thus admitted
+  a superseded header behind it, and the lookup was complete. A skipped header now ends a first response (`TestUnverifiableProofDoesNotAdmitTheHeaderOfSupersededAuthorities`).
 - Only the introduced topic's lookup confirmed the generation. A concurrent lookup of another topic, and a watch after a canceled lookup, accepted an ended cohort.
 - Six probes were enough only if the authority's round trips ranked the servers. Where they all tied, as they do until it has measured them, about 14% of the seekers found no near server
   and took 205 to 385 ms instead of 120. Those seekers now probe the other servers, and then a second sample.

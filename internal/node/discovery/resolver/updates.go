@@ -126,6 +126,9 @@ func (r *Resolver) addUpdates(updates []epoch.HeaderUpdate, activeAt int64) erro
 		if err != nil && !IsOtherHistory(err) && !errors.Is(err, epoch.ErrMissingBase) {
 			return err
 		}
+		if r.expectedChain.Load() != nil && r.GetLatestView() == nil {
+			return nil // CheckFirstHeaders has checked only the skipped header, so no other one may become the first.
+		}
 	}
 	return nil
 }

@@ -71,6 +71,25 @@ func TestFirstLookupsWorkAfterAChangeOfTheAuthorities(t *testing.T) {
 
 // The authorities have changed a key. The peers serve a header that the earlier keys signed afterwards, with the same generation.
 func TestPeersCannotSupplyTheHeaderOfSupersededAuthorities(t *testing.T) {
+	checkSupersededHeader(t, func(*firstNetwork) {})
+}
+
+// The peers add an unsigned proof of a later generation, which names the current chain without containing it.
+func TestUnverifiableProofDoesNotAdmitTheHeaderOfSupersededAuthorities(t *testing.T) {
+	checkSupersededHeader(t, func(n *firstNetwork) {
+		var forged epoch.HeaderProof
+		forged.Core.Network, forged.Core.Generation, forged.Core.ChainDigest = n.Genesis.NetworkID(), 100, epoch.ComputeChainDigest(n.signKeyChange())
+		n.Intercept(func(_ int, request, frame []byte) []byte {
+			if response, err := rpc.Pin.DecodeResponse(frame); err == nil && rpc.Pin.Matches(request) {
+				response.Headers = append(response.Headers, epoch.HeaderUpdate{Proof: &forged})
+				return rpc.Pin.EncodeResponse(response)
+			}
+			return frame
+		})
+	})
+}
+
+func checkSupersededHeader(t *testing.T, configurePeers func(*firstNetwork)) {
 	runFirstLookups(t, newLosslessRegions(), func(t *testing.T, n *firstNetwork) {
 		n.ReplaceCohortsUnannounced(func(header *epoch.Header) { header.Replacements = n.signKeyChange() })
 		time.Sleep(time.Second)
@@ -78,6 +97,7 @@ func TestPeersCannotSupplyTheHeaderOfSupersededAuthorities(t *testing.T) {
 		time.Sleep(concealmentDelay)
 		n.AdvanceEpoch(n.depth) // The authorities know no cohort of this generation.
 		time.Sleep(concealmentDelay)
+		configurePeers(n)
 
 		client := n.newSeeker(0)
 		_, err := client.Sample(t.Context(), n.Topic, seeker.SampleOptions{Count: 5})
