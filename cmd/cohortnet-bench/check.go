@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -22,7 +23,7 @@ func (f *checkFlags) configureCommand(command *cobra.Command, outputUsage string
 	addRequiredFlag(command, &f.output, "output", outputUsage)
 	command.Args = cobra.MinimumNArgs(1)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		paths, err := expandDirectories(arguments)
+		paths, err := expandDirectories(arguments, "history.jsonl")
 		if err != nil {
 			return err
 		}
@@ -33,6 +34,7 @@ func (f *checkFlags) configureCommand(command *cobra.Command, outputUsage string
 
 func (f *checkFlags) registerOptions(command *cobra.Command) {
 	command.Flags().BoolVar(&f.options.LostHistories, "lost-histories", false, "the histories of some hosts are missing")
+	command.Flags().Float64Var(&f.options.StopTime, "stopped", 0, "end of the measured interval of a run that was stopped early, in Unix seconds")
 	command.Flags().Func("faults", "JSON `file` of the faults that were injected from outside", func(path string) error {
 		faults, err := checker.ReadExternalFaults(path)
 		f.options.ExternalFaults = append(f.options.ExternalFaults, faults...)
@@ -49,18 +51,26 @@ func registerIntervals(command *cobra.Command, options *checker.Options) {
 }
 
 func (f *checkFlags) registerTruth(command *cobra.Command) {
-	addRequiredFlag(command, &f.truthPath, "truth", "ground truth of all hosts, from extract")
+	addRequiredFlag(command, &f.truthPath, "truth", "ground truth of all hosts: a file from extract, or a directory of *"+checker.ExtractSuffix+" files")
 	f.registerOptions(command)
 }
 
-// expandDirectories replaces each directory among arguments with the history files under it.
-func expandDirectories(arguments []string) ([]string, error) {
+func (f *checkFlags) loadTruth() (*checker.Truth, error) {
+	paths, err := expandDirectories([]string{f.truthPath}, checker.ExtractSuffix)
+	if err != nil {
+		return nil, err
+	}
+	return checker.LoadTruth(paths, f.options)
+}
+
+// expandDirectories replaces each directory among arguments with the files under it whose names end in suffix.
+func expandDirectories(arguments []string, suffix string) ([]string, error) {
 	var paths []string
 	for _, argument := range arguments {
 		found := []string{argument}
 		info, err := os.Stat(argument)
 		if err == nil && info.IsDir() {
-			found, err = history.FindFiles(argument, "history.jsonl")
+			found, err = history.FindFiles(argument, suffix)
 		}
 		if err != nil {
 			return nil, err
@@ -87,7 +97,10 @@ func newCheckCommand() *cobra.Command {
 func newExtractCommand() *cobra.Command {
 	var flags checkFlags
 	command := &cobra.Command{Use: "extract HISTORY... --output FILE", Short: "Extract the ground truth of histories, or merge such extracts"}
-	return flags.configureCommand(command, "output file, compressed if named *.gz", func(paths []string) error {
+	return flags.configureCommand(command, "output file: compact if named *"+checker.ExtractSuffix+", otherwise JSON lines, compressed if named *.gz", func(paths []string) error {
+		if strings.HasSuffix(flags.output, checker.ExtractSuffix) {
+			return checker.WriteExtract(flags.output, paths)
+		}
 		return history.ExtractGroundTruth(flags.output, paths)
 	})
 }
@@ -98,7 +111,7 @@ func newTallyCommand() *cobra.Command {
 	flags.registerTruth(command)
 	registerIntervals(command, &flags.options)
 	return flags.configureCommand(command, "output file", func(paths []string) error {
-		truth, err := checker.LoadTruth([]string{flags.truthPath}, flags.options)
+		truth, err := flags.loadTruth()
 		if err != nil {
 			return err
 		}
@@ -115,7 +128,7 @@ func newReportCommand() *cobra.Command {
 	command := &cobra.Command{Use: "report TALLY... --truth FILE --output DIRECTORY", Short: "Combine the tallies of all hosts into a report"}
 	flags.registerTruth(command)
 	return flags.configureCommand(command, "directory for report.json, timing.md and the plots", func(paths []string) error {
-		truth, truthErr := checker.LoadTruth([]string{flags.truthPath}, flags.options)
+		truth, truthErr := flags.loadTruth()
 		tally, tallyErr := checker.ReadTallies(paths)
 		if err := errors.Join(truthErr, tallyErr); err != nil {
 			return err

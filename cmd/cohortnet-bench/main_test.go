@@ -105,6 +105,11 @@ func TestRestartedHostResumesAndTalliesEqualCentralCheck(t *testing.T) {
 	if checked, expected := readReport(t, distributed).Checked, readReport(t, central).Checked; checked != expected {
 		t.Errorf("checked=%+v, expected %+v", checked, expected)
 	}
+	extracts, compact := t.TempDir(), t.TempDir()
+	for index := range 2 {
+		requireSuccess(t, "extract", getDirectory(index), "--output", filepath.Join(extracts, fmt.Sprint(index, checker.ExtractSuffix)))
+	}
+	requireSuccess(t, "report", getDirectory(0)+".tally", getDirectory(1)+".tally", "--truth", extracts, "--output", compact)
 	timing := readReport(t, distributed).Timings[0]
 	if len(timing.Machines) != 2 || timing.Streams["sample"].All.PhaseMillis["fetch_round_trip"] == 0 {
 		t.Errorf("timing=%+v, expected 2 machines and traced lookups", timing)

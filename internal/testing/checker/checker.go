@@ -49,6 +49,8 @@ type Options struct {
 	LostHistories bool
 	// ExternalFaults count like the faults in the history.
 	ExternalFaults []ExternalFault
+	// StopTime, in Unix seconds, ends the measured interval of a run that was stopped early. Later lookups are still checked.
+	StopTime float64
 	// TimeRanges get an element of Report.Timings, as the whole measured interval does. Only CheckLookups uses them.
 	TimeRanges []TimeRange
 }

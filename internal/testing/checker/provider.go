@@ -17,6 +17,7 @@ type write struct {
 	provider   *provider
 	sequence   int64
 	withdrawal bool
+	isVerified bool // its signature is known to be valid
 	tags       []string
 	expiresAt  history.Time
 	issuedAt   history.Time

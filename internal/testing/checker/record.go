@@ -50,13 +50,16 @@ func parseRecordHeader(record *history.Record) (recordHeader, error) {
 	return header, fmt.Errorf("parse record: format=%q, expected %q or %q", header.Magic, recordMagic, version2RecordMagic)
 }
 
+// version2Fields follow the recordHeader in the second format.
+type version2Fields struct {
+	Capacity  uint64
+	ChangedAt int64
+	Flags     uint8
+}
+
 // checkVersion2Fields checks data, which follows the recordHeader of a record with sequence.
 func checkVersion2Fields(data []byte, sequence int64) error {
-	var fields struct {
-		Capacity  uint64
-		ChangedAt int64
-		Flags     uint8
-	}
+	var fields version2Fields
 	if _, err := binary.Decode(data, binary.BigEndian, &fields); err != nil {
 		return fmt.Errorf("parse record: remainingLength=%d: %w", len(data), err)
 	}
@@ -66,15 +69,20 @@ func checkVersion2Fields(data []byte, sequence int64) error {
 	return nil
 }
 
+func hasValidSignature(record *history.Record, header *recordHeader) bool {
+	return ed25519.Verify(header.Provider[:], record.SignedBytes, record.Signature)
+}
+
 // verifyRecord parses record and checks everything that does not depend on the lookup.
-func verifyRecord(record *history.Record, networkID []byte) (recordHeader, error) {
+// isVerified states that hasValidSignature has already accepted it.
+func verifyRecord(record *history.Record, networkID []byte, isVerified bool) (recordHeader, error) {
 	header, err := parseRecordHeader(record)
 	switch {
 	case err != nil:
 		return header, err
 	case !bytes.Equal(record.PublicKey, header.Provider[:]):
 		return header, fmt.Errorf("publicKey=%x differs from the signed key", record.PublicKey)
-	case !ed25519.Verify(header.Provider[:], record.SignedBytes, record.Signature):
+	case !isVerified && !hasValidSignature(record, &header):
 		return header, fmt.Errorf("signature=%.8x is invalid", record.Signature)
 	case !bytes.Equal(header.Network[:], networkID):
 		return header, fmt.Errorf("network=%.8x, expected %.8x", header.Network, networkID)

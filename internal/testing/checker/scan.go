@@ -91,9 +91,10 @@ func (t *Truth) loadRecordsAndSamples(paths []string) (recordTable, usageSamples
 }
 
 func (t *Truth) inspectRecord(record *history.Record) returnedRecord {
-	header, err := verifyRecord(record, t.run.NetworkID)
+	write := t.writes[record.Fingerprint()]
+	header, err := verifyRecord(record, t.run.NetworkID, write != nil && write.isVerified)
 	result := returnedRecord{recordHeader: header, err: err, position: header.computePosition(), supersededAt: infiniteTime}
-	if write := t.writes[record.Fingerprint()]; write != nil {
+	if write != nil {
 		result.provider, result.issued = write.provider, true
 	} else {
 		result.provider = t.findProvider(&header)

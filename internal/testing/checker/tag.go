@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 
@@ -9,12 +10,15 @@ import (
 	"example.com/cohortnet/internal/testing/history"
 )
 
-// parseTags returns the tags of record, which follow its header, capacity and addresses.
+// parseTags returns the tags of record, which follow its header, fixed-size fields and addresses.
 func parseTags(record *history.Record) (tags []string) {
-	const capacityLength = 8
+	fieldsLength := 8 // the capacity
+	if bytes.HasPrefix(record.SignedBytes, []byte(version2RecordMagic)) {
+		fieldsLength = binary.Size(version2Fields{})
+	}
 	input := cryptobyte.String(record.SignedBytes)
 	var addresses, encodedTags, tag cryptobyte.String
-	if input.Skip(binary.Size(recordHeader{})+capacityLength) && input.ReadUint16LengthPrefixed(&addresses) && input.ReadUint16LengthPrefixed(&encodedTags) {
+	if input.Skip(binary.Size(recordHeader{})+fieldsLength) && input.ReadUint16LengthPrefixed(&addresses) && input.ReadUint16LengthPrefixed(&encodedTags) {
 		for encodedTags.ReadUint8LengthPrefixed(&tag) {
 			tags = append(tags, string(tag))
 		}

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"crypto/ed25519"
+	"slices"
 	"testing"
 
 	"example.com/cohortnet/internal/testing/history"
@@ -29,4 +30,15 @@ func TestTagFilter(t *testing.T) {
 			f.records, f.lookup.Count = nil, 1
 		}},
 	})
+}
+
+func TestParseTagsReadsBothRecordFormats(t *testing.T) {
+	t.Parallel()
+	const lists = "\x00\x02\x01a" + "\x00\x04\x03gpu"
+	for magic, fieldsLength := range map[string]int{recordMagic: 8, version2RecordMagic: 8 + 8 + 1} {
+		record := history.Record{SignedBytes: slices.Concat([]byte(magic), make([]byte, 3*32+2*8+fieldsLength), []byte(lists))}
+		if tags := parseTags(&record); !slices.Equal(tags, []string{"gpu"}) {
+			t.Errorf("magic=%q: tags=%q, expected only \"gpu\"", magic, tags)
+		}
+	}
 }

@@ -7,7 +7,6 @@ import (
 	"math"
 	"reflect"
 	"slices"
-	"sync"
 	"time"
 
 	"example.com/cohortnet/internal/testing/history"
@@ -36,8 +35,8 @@ type Truth struct {
 	timeRanges []TimeRange
 }
 
-// LoadTruth reads the ground truth events of paths, which must together hold
-// those of the whole run. Other events are skipped.
+// LoadTruth reads the ground truth of paths, which are histories or extracts. They must together hold
+// that of the whole run. Other events are skipped.
 func LoadTruth(paths []string, options Options) (*Truth, error) {
 	truth := &Truth{
 		options:  options,
@@ -47,17 +46,7 @@ func LoadTruth(paths []string, options Options) (*Truth, error) {
 		outages:  map[string][]history.Outage{},
 		pauses:   map[int][]period{},
 	}
-	var mutex sync.Mutex
-	err := scanBatches(paths, history.Kind.IsGroundTruth, func(events []history.Event) error {
-		mutex.Lock()
-		defer mutex.Unlock()
-		for _, event := range events {
-			if err := truth.addEvent(event); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
+	err := scanExtracts(paths, false, truth.addExtract)
 	if err == nil {
 		err = truth.buildIndexes()
 	}
@@ -67,27 +56,34 @@ func LoadTruth(paths []string, options Options) (*Truth, error) {
 	return truth, nil
 }
 
-func (t *Truth) addEvent(event history.Event) error {
-	switch {
-	case event.Run != nil:
-		if t.run != nil && !reflect.DeepEqual(t.run, event.Run) {
-			return fmt.Errorf("run events differ: %+v and %+v", *t.run, *event.Run)
+func (t *Truth) addExtract(part *extract) error {
+	for _, run := range part.Runs {
+		if t.run != nil && !reflect.DeepEqual(t.run, run) {
+			return fmt.Errorf("run events differ: %+v and %+v", *t.run, *run)
 		}
-		t.run = event.Run
-	case event.Issued != nil:
-		return t.addWrite(event.Issued)
-	case event.Saved != nil:
-		t.receipts = append(t.receipts, event.Saved)
-	case event.Presence != nil:
-		key := string(event.Presence.PublicKey)
-		t.presence[key] = append(t.presence[key], *event.Presence)
-	case event.Intent != nil:
-		return t.addIntent(event.Intent)
-	case event.Outage != nil:
-		key := string(event.Outage.PublicKey)
-		t.outages[key] = append(t.outages[key], *event.Outage)
-	case event.Fault != nil && !slices.Contains(t.faults, *event.Fault):
-		t.faults = append(t.faults, *event.Fault)
+		t.run = run
+	}
+	for _, fault := range part.Faults {
+		if !slices.Contains(t.faults, fault) {
+			t.faults = append(t.faults, fault)
+		}
+	}
+	for _, outage := range part.Outages {
+		t.outages[string(outage.PublicKey)] = append(t.outages[string(outage.PublicKey)], outage)
+	}
+	for _, presence := range part.Presence {
+		t.presence[string(presence.PublicKey)] = append(t.presence[string(presence.PublicKey)], presence)
+	}
+	for index := range part.Receipts {
+		t.receipts = append(t.receipts, &part.Receipts[index])
+	}
+	for index := range part.Writes {
+		t.addWrite(&part.Writes[index])
+	}
+	for index := range part.Intents {
+		if err := t.addIntent(&part.Intents[index]); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -114,32 +110,26 @@ func (t *Truth) addProvider(topic *topic, key publicKey, faulty bool) *provider 
 	return owner
 }
 
-func (t *Truth) addWrite(issued *history.Issued) error {
-	fingerprint := issued.Record.Fingerprint()
-	if known := t.writes[fingerprint]; known != nil {
+func (t *Truth) addWrite(issued *issuedWrite) {
+	if known := t.writes[issued.Record]; known != nil {
 		known.issuedAt = min(known.issuedAt, issued.Time)
-		return nil
+		return
 	}
-	header, err := parseRecordHeader(&issued.Record)
-	if err != nil {
-		return fmt.Errorf("issued event: topic=%q: %w", issued.Topic, err)
-	}
-	topic := t.getTopic(issued.Topic)
-	if header.Topic != topic.id {
-		return fmt.Errorf("issued event: topic=%q, but the record has topicID=%x", issued.Topic, header.Topic)
-	}
-	owner := t.addProvider(topic, header.Provider, issued.Faulty)
-	t.writes[fingerprint] = &write{
-		provider: owner, sequence: header.Sequence, withdrawal: header.isWithdrawal(), tags: parseTags(&issued.Record),
+	owner := t.addProvider(t.getTopic(issued.Topic), publicKey(issued.Provider), issued.IsFaulty)
+	header := recordHeader{Sequence: issued.Sequence, ExpiresMillis: issued.ExpiresMillis}
+	added := &write{
+		provider: owner, sequence: header.Sequence, withdrawal: header.isWithdrawal(), isVerified: issued.IsVerified, tags: issued.Tags,
 		expiresAt: header.getExpiry(), issuedAt: issued.Time, savedAt: infiniteTime,
 	}
-	owner.writes = append(owner.writes, t.writes[fingerprint])
-	return nil
+	t.writes[issued.Record], owner.writes = added, append(owner.writes, added)
 }
 
 func (t *Truth) buildIndexes() (err error) {
 	if t.run == nil {
 		return errors.New("the history has no run event")
+	}
+	if t.options.StopTime != 0 {
+		t.run.End = min(t.run.End, convertUnixSeconds(t.options.StopTime))
 	}
 	if duration := t.run.End.Sub(t.run.Start); duration <= 0 || duration > maxRunDuration || t.run.WindowSeconds < 0 {
 		return fmt.Errorf("run event: duration=%v, window_seconds=%d, expected positive values and at most %v",
@@ -233,15 +223,4 @@ func (i *Interval) UnmarshalText(text []byte) error {
 	_, err := fmt.Sscanf(string(text), "%d+%d", &i.FirstSecond, &i.LastSecond)
 	i.LastSecond += i.FirstSecond
 	return err
-}
-
-func (t *Truth) getPopulation(topic *topic, interval Interval) *population {
-	cached, found := topic.populations.Load(interval)
-	if !found {
-		cached, _ = topic.populations.LoadOrStore(interval, sync.OnceValue(func() *population {
-			return topic.computePopulation(t.getVisibilityBounds(t.getTime(interval.FirstSecond), t.getTime(interval.LastSecond+1)))
-		}))
-	}
-	compute, _ := cached.(func() *population)
-	return compute()
 }
