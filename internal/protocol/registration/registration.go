@@ -103,6 +103,7 @@ type Registration struct {
 	content, queued *template
 	contentSince    int64
 	hold            hold
+	backoff         renewalBackoff
 	// isVersion1 is set while an owner admits only records of format version 1.
 	isVersion1, hasPendingRequest bool
 	// listed is the latest record that the cohort is known to hold, or nil.
@@ -202,6 +203,7 @@ func (r *Registration) SetListed(listed record.Record) {
 	r.status.RenewsAt = Never
 	if !listed.IsWithdrawal() {
 		r.status.RenewsAt = listed.IssuedAt() + r.getSchedule(listed).GetRenewalAge(jitter)
+		r.backoff = renewalBackoff{endsAt: listed.IssuedAt() + r.getSchedule(listed).GetBackoffAge()}
 	}
 }
 
@@ -219,7 +221,7 @@ func (r *Registration) RenewEarly(now, minExpiry int64) bool {
 	if listed == nil || listed.IsWithdrawal() || listed.ExpiresAt() >= minExpiry || now < listed.IssuedAt()+r.getSchedule(*listed).GetDueAge() {
 		return false
 	}
-	r.status.RenewsAt = min(r.status.RenewsAt, now)
+	r.status.RenewsAt, r.backoff.endsAt = min(r.status.RenewsAt, now), 0
 	return true
 }
 
@@ -251,6 +253,7 @@ func (r *Registration) Advance(now int64) Output {
 		return out
 	}
 	r.startQueuedRequest()
+	r.updateBackoff(now)
 	isRenewalDue := now >= r.status.RenewsAt
 	if !isRenewalDue {
 		out.addDeadline(r.status.RenewsAt)
@@ -336,7 +339,7 @@ func (r *Registration) signWrites(now int64, out *Output) {
 	}
 }
 
-// getSigningTime returns when w needs a new record: members hold only recent ones, and only renewals that are due.
+// getSigningTime returns when w needs a new record: members hold only recent escalations, and only renewals that are due.
 func (r *Registration) getSigningTime(w *write) int64 {
 	if !w.isSigned() {
 		return 0
@@ -346,7 +349,7 @@ func (r *Registration) getSigningTime(w *write) int64 {
 		return signed.IssuedAt() + r.config.Genesis.Parameters.MaxLease/2
 	}
 	schedule := r.getSchedule(signed)
-	signsAt := signed.IssuedAt() + schedule.GetSigningInterval()
+	signsAt := max(signed.IssuedAt()+schedule.GetSigningInterval(), min(r.backoff.endsAt, signed.IssuedAt()+schedule.GetDueAge()))
 	if index := slices.IndexFunc(r.unrenewed, signed.HasSameContent); index >= 0 {
 		// A running escalation needs the margin to start again with the new record.
 		age := schedule.GetEscalationAge() - min(schedule.GetRenewalTimeout()/2+r.getLead(w), schedule.GetRenewalTimeout())

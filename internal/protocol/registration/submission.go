@@ -27,6 +27,8 @@ type submission struct {
 	// dueCount calls are to be made at once.
 	dueCount int
 	retryAt  int64
+	// startsAt delays the first call during a backoff, so that the backlog of a predecessor does not arrive at once.
+	startsAt int64
 	// retryCount counts the retries since the last receipt, which can be a provisional one.
 	retryCount int
 	// responder is the first coordinator that has answered without a receipt since the last retry, or nil.
@@ -39,17 +41,26 @@ func (r *Registration) submitWrite(now int64, w *write, active *owner, out *Outp
 	slotDuration := r.config.Genesis.Parameters.RoundInterval
 	// A batch of renewals reaches a checkpoint in the next slot, and any other in its own.
 	retryAt := now + 2*slotDuration + roundMargin
-	if w.submission == nil || w.submission.owner.id != active.id {
+	if previous := w.submission; previous == nil || previous.owner.id != active.id {
 		w.submission = &submission{destination: destination{owner: active}, seatIndexes: r.random.Perm(min(len(active.cohort.Members), epoch.CoordinatorCount))}
+		if previous != nil && previous.isBacklogged() && r.backoff.endsAt > 0 {
+			w.submission.startsAt = r.drawPollTime(now, 0)
+		}
 	}
 	s := w.submission
+	if now < min(s.startsAt, r.backoff.endsAt) {
+		out.addDeadline(s.startsAt)
+		return
+	}
 	switch isNew := s.updateEntry(r.selectSubmittedEntry(w, active)); {
 	case isNew && r.isRenewal(w):
 		s.startAttempt(renewalFanOut, retryAt)
 	case isNew:
 		s.startAttempt(changeFanOut, retryAt-slotDuration)
 	case now >= s.retryAt:
-		s.retryCount++
+		if s.retryCount++; s.isBacklogged() && r.backoff.endsAt > 0 {
+			retryAt = max(retryAt, r.drawPollTime(now, maxPollInterval/2))
+		}
 		s.startAttempt(retryFanOut, retryAt)
 	}
 	s.addCalls(message.SubmitRequest{ReceiptSince: r.getReceiptThreshold(now, w)}, s.takeRecipients(), CallTimeout, out)

@@ -70,7 +70,10 @@ func (s Schedule) GetEscalationAge() int64 {
 // GetSigningInterval returns the age at which a provider replaces an unsaved record.
 func (s Schedule) GetSigningInterval() int64 { return min(s.GetDueAge(), maxSigningInterval) }
 
-// getMaxArrivalAge returns the age above which a provider has replaced an unsaved record.
+// GetBackoffAge returns the age of the saved record up to which a provider keeps an unsaved renewal beyond GetSigningInterval.
+func (s Schedule) GetBackoffAge() int64 { return s.GetEscalationAge() - s.GetSigningInterval() }
+
+// getMaxArrivalAge returns the age above which a provider that escalates has replaced an unsaved record.
 func (s Schedule) getMaxArrivalAge() int64 { return s.GetSigningInterval() + deliveryAllowance }
 
 func (s Schedule) getReadHorizon() int64 { return min(s.Lease/3, maxReadHorizon) }
