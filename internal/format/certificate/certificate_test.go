@@ -110,6 +110,23 @@ func TestVerifyRequiresQuorum(t *testing.T) {
 	}
 }
 
+func TestVerifyDecompressesTheSmallerSideOfAnySignerCount(t *testing.T) {
+	signing := newTestCohort(t)
+	for signerCount := 1; signerCount <= seatCount; signerCount++ {
+		claim := signing.signClaim("a", signerCount)
+		claim.Keys, claim.MinSignerCount = newTestCohort(t).keys, 1
+		if err := certificate.Verify(claim); err != nil {
+			t.Errorf("signerCount=%d: %v", signerCount, err)
+		}
+		if count, expected := claim.Keys.ListDecompressed().Count(), min(signerCount, seatCount-signerCount+1); count != expected {
+			t.Errorf("signerCount=%d: decompressed %d keys, expected %d", signerCount, count, expected)
+		}
+		if claim.Multisignature.Signers[1] ^= 1 << 4; certificate.Verify(claim) == nil {
+			t.Errorf("signerCount=%d: a false bitmap verified", signerCount)
+		}
+	}
+}
+
 func TestVerifyRejectsEachCorruption(t *testing.T) {
 	c := newTestCohort(t)
 	first, second := c.signClaim("a", 11), c.signClaim("b", 11)

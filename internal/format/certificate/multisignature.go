@@ -61,8 +61,8 @@ func AggregateKeys(keys []PublicKey) (PublicKey, error) {
 	return sumG2(points, nil).Compress(), nil
 }
 
-// KeySet verifies the multisignatures of one cohort. It derives the signers' key by subtracting
-// the other members from the aggregate key, so it decompresses only those, each once.
+// KeySet verifies the multisignatures of one cohort. It decompresses only the keys of
+// the signers or of the other members, whichever are fewer, and each once.
 // It also remembers its last valid claims, because one peer meets a certificate in several roles.
 // It is safe for concurrent use.
 type KeySet struct {
@@ -131,23 +131,29 @@ func (c Claim) checkSigners() error {
 	return nil
 }
 
+// sumSignerKeys adds the keys of a minority, such as the signers of one flag value. For a majority,
+// and in a partial set, it subtracts the other members from the aggregate key.
 func (c Claim) sumSignerKeys() (*g2Point, error) {
 	signers, seatCount := c.Multisignature.Signers, c.Keys.SeatCount()
-	aggregateKey, err := c.Keys.getPoint(seatCount)
-	if err != nil {
-		return nil, err
-	}
-	var absentKeys []*g2Point
+	addsSigners := len(c.Keys.keys) > 0 && 2*signers.Count() < seatCount
+	points := make([]*g2Point, 0, seatCount/2)
 	for seat := range seatCount {
-		if !signers.Contains(seat) {
+		if signers.Contains(seat) == addsSigners {
 			point, err := c.Keys.getPoint(seat)
 			if err != nil {
 				return nil, err
 			}
-			absentKeys = append(absentKeys, point)
+			points = append(points, point)
 		}
 	}
-	return sumG2([]*g2Point{aggregateKey}, absentKeys), nil
+	if addsSigners {
+		return sumG2(points, nil), nil
+	}
+	aggregateKey, err := c.Keys.getPoint(seatCount)
+	if err != nil {
+		return nil, err
+	}
+	return sumG2([]*g2Point{aggregateKey}, points), nil
 }
 
 // Verify checks all claims in one batch. An error does not identify the invalid claim.
