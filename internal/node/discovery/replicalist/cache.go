@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/time/rate"
 
@@ -40,6 +41,14 @@ type list struct {
 	id    epoch.ListID
 	root  merkle.Hash
 	pages []*epoch.ListPage // by index; nil if missing
+	// lastSearch is nil after each change of pages.
+	lastSearch atomic.Pointer[slotSearch]
+}
+
+// slotSearch is a result of list.findSlot.
+type slotSearch struct {
+	address netip.AddrPort
+	index   int
 }
 
 // Cache is safe for concurrent use. Callers must not modify what it returns.
@@ -90,6 +99,7 @@ func (c *Cache) insertPage(id epoch.ListID, info epoch.ListInfo, page *epoch.Lis
 	}
 	if cached.pages[page.Index] == nil {
 		cached.pages[page.Index] = page
+		cached.lastSearch.Store(nil)
 		close(c.changed)
 		c.changed = make(chan struct{})
 	}
@@ -163,13 +173,13 @@ func (c *Cache) ListSlots(header *epoch.Header, address netip.AddrPort) (slots [
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	for _, cached := range slices.Backward(c.lists) {
-		info, index := header.GetListInfo(cached.id), cached.findSlot(address)
+		info, index := header.GetListInfo(cached.id), cached.findOwnSlot(address)
 		if index < 0 || index >= info.Length {
 			continue
 		}
 		slot := Slot{List: cached.id, Index: index, IsUnconfirmed: cached.root != info.Root}
 		current := c.findList(cached.id, info)
-		isSuperseded := slot.IsUnconfirmed && current != nil && (current.pages[index/epoch.ListPageLength] != nil || current.findSlot(address) >= 0)
+		isSuperseded := slot.IsUnconfirmed && current != nil && (current.pages[index/epoch.ListPageLength] != nil || current.findOwnSlot(address) >= 0)
 		if !isSuperseded && !slices.ContainsFunc(slots, func(other Slot) bool { return other.List == slot.List }) {
 			slots = append(slots, slot)
 		}
@@ -182,6 +192,16 @@ func (c *Cache) HasHost(address netip.AddrPort) bool {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	return slices.ContainsFunc(c.lists, func(cached *list) bool { return cached.findSlot(address) >= 0 })
+}
+
+// findOwnSlot is findSlot for an address that the next calls repeat. It requires the cache's mutex.
+func (l *list) findOwnSlot(address netip.AddrPort) int {
+	search := l.lastSearch.Load()
+	if search == nil || search.address != address {
+		search = &slotSearch{address, l.findSlot(address)}
+		l.lastSearch.Store(search)
+	}
+	return search.index
 }
 
 // findSlot returns the slot of address in the cached pages, or -1.
