@@ -93,6 +93,22 @@ func (s State) Shards() iter.Seq2[epoch.ShardID, Shard] {
 	}
 }
 
+// FindExpiring yields at least the leases that expire after since and by until, some of them twice. It visits only the
+// subtrees whose weights are wrong at either time, so its cost does not grow with the other entries.
+func (s State) FindExpiring(since, until int64) iter.Seq[Entry] {
+	return func(yield func(Entry) bool) {
+		for _, timestamp := range [...]int64{since, until} {
+			for item := range s.index.FindInvalid(timestamp) {
+				for leaf := range item.Value.shard.FindInvalid(timestamp) {
+					if !yield(leaf.Value) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
+
 // Entries iterates over the entries of all shards.
 func (s State) Entries() iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {

@@ -109,3 +109,23 @@ func TestMergeIgnoresBannedProvider(t *testing.T) {
 		t.Error("expected the state to hold only the provider that is not banned")
 	}
 }
+
+func TestFindExpiringYieldsEveryLeaseThatExpiresInThePeriod(t *testing.T) {
+	c, random := newTestCohort(), rand.New(rand.NewPCG(3, 3))
+	drawTime := func() int64 { return 10_000*random.Int64N(14) - random.Int64N(2) }
+	for range 20 {
+		state, _, timestamp := c.drawState(random)
+		for range 50 {
+			since, until := drawTime(), drawTime()
+			found := slices.Collect(state.FindExpiring(since, until))
+			for entry := range state.Entries() {
+				if r := entry.Record; r.IsLive(since) && !r.IsLive(until) && !slices.ContainsFunc(found, entry.Equals) {
+					t.Fatalf("since=%d, until=%d: a lease with expiresAt=%d is missing", since, until, r.ExpiresAt())
+				}
+			}
+		}
+		for range state.FindExpiring(timestamp, timestamp) {
+			t.Fatalf("an empty period at the state's timestamp=%d visits entries", timestamp)
+		}
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/testing/fixture/unsigned"
 )
 
 const (
@@ -54,6 +55,10 @@ func (s mapState) Find(r record.Record) (snapshot.Entry, bool) {
 }
 
 func (s mapState) Entries() iter.Seq[snapshot.Entry] { return maps.Values(s) }
+
+func (s mapState) FindExpiring(since, until int64) iter.Seq[snapshot.Entry] {
+	return unsigned.SelectExpiring(s.Entries(), since, until)
+}
 
 func (s mapState) MeasureEntry(entry snapshot.Entry) int {
 	const compressedLength = 81
