@@ -3,6 +3,7 @@ package merkle_test
 import (
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"testing"
 
 	"example.com/cohortnet/internal/format/merkle"
@@ -54,6 +55,30 @@ func BenchmarkColdShard(b *testing.B) {
 			}
 		})
 	}
+	b.Run("All", func(b *testing.B) {
+		for b.Loop() {
+			for leaf := range trees[random.IntN(treeCount)].All() {
+				if leaf.Digest != (merkle.Hash{}) {
+					b.Fatalf("key=%x has a digest", leaf.Key)
+				}
+			}
+		}
+	})
+	bases := slices.Clone(trees)
+	for index := range trees {
+		updateTree(&trees[index], keys[random.IntN(leafCount-changeCount):][:changeCount])
+	}
+	b.Run("Diff", func(b *testing.B) {
+		for b.Loop() {
+			index, count := random.IntN(treeCount), 0
+			for range trees[index].DiffValues(bases[index]) {
+				count++
+			}
+			if count != changeCount {
+				b.Fatalf("count=%d, expected %d", count, changeCount)
+			}
+		}
+	})
 	b.Run("ProveRanks", func(b *testing.B) {
 		var ranks [rankCount]uint32
 		for b.Loop() {
