@@ -2,8 +2,8 @@ package registration
 
 import "example.com/cohortnet/internal/format/snapshot"
 
-// maxPollInterval is the longest time, in ms, between two submissions during a renewalBackoff.
-const maxPollInterval = 14_000
+// The longest times, in ms, between two submissions and between two requests for headers during a renewalBackoff.
+const maxPollInterval, backoffRefreshInterval = 14_000, 25_000
 
 // renewalBackoff is the period, up to mempool.Schedule.GetBackoffAge, in which no deadline depends on an unsaved renewal.
 // The coordinators keep it pooled, so more records and calls would only slow a late cohort. See journal/renewal-backoff.md.

@@ -54,6 +54,20 @@ func TestLateRenewalBacksOffAndIsEscalatedWithRecentRecord(t *testing.T) {
 	}
 }
 
+func TestLateRenewalRequestsHeadersRarelyUntilTheBackoffEnds(t *testing.T) {
+	t.Parallel()
+	h, schedule := startLateRenewal(t, 1, 600_000, maxRefreshInterval)
+	for endsAt := startTime + schedule.GetBackoffAge(); h.now < endsAt; {
+		expected, previous := min(h.now+backoffRefreshInterval, endsAt), h.now
+		if h.runUntil(expected - 1); h.refreshedAt != previous {
+			t.Fatalf("refreshedAt=%d, expected %d", h.refreshedAt, previous)
+		}
+		if h.runUntil(expected); h.refreshedAt != expected {
+			t.Fatalf("refreshedAt=%d, expected %d", h.refreshedAt, expected)
+		}
+	}
+}
+
 func TestRequestEndsRenewalBackoff(t *testing.T) {
 	t.Parallel()
 	for name, endBackoff := range map[string]func(h *harness){

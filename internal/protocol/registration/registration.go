@@ -314,6 +314,9 @@ func (r *Registration) getRefreshTime(hasOwner bool) int64 {
 	case hasOwner && r.renewal == nil && r.requested.isSigned():
 		escalatesAt := max(r.getEscalationTime(r.requested), r.getProvisionalEscalationTime(r.requested))
 		refreshesAt = max(refreshesAt, min(escalatesAt-refreshInterval, r.refreshedAt+maxRefreshInterval))
+		if r.refreshedAt > r.requested.startedAt {
+			refreshesAt = max(refreshesAt, min(r.refreshedAt+backoffRefreshInterval, r.backoff.endsAt))
+		}
 	}
 	for _, w := range []*write{r.renewal, r.requested} {
 		switch {
