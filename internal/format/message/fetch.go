@@ -10,7 +10,7 @@ import (
 // MaxFetchRequestLength is the limit on an encoded FetchRequest, in bytes.
 const MaxFetchRequestLength = 20_000
 
-// FetchRequest asks the recipient's seat in Cohort for certified data. Exactly one other field is set.
+// FetchRequest asks the recipient's seat in Cohort for certified data. Exactly one of the next three fields is set.
 // It is anonymous, and each response proves itself.
 type FetchRequest struct {
 	Cohort epoch.CohortID `cbor:"0,keyasint"`
@@ -19,6 +19,8 @@ type FetchRequest struct {
 	// Lanes is answered with Batches or, if they are compacted, with a Certificate whose state covers them.
 	Lanes *LaneRequest `cbor:"2,keyasint,omitempty"`
 	Pages *PageRequest `cbor:"3,keyasint,omitempty"`
+	// AcceptsCompression allows FetchResponse.CompressedPages. Earlier releases ignore it.
+	AcceptsCompression bool `cbor:"4,keyasint,omitempty"`
 }
 
 // IsBulk reports whether r is part of a state transfer, which must not delay rounds.
@@ -31,6 +33,8 @@ type FetchResponse struct {
 	// Inventory is the preimage of a checkpoint's Inventory digest.
 	Inventory []byte      `cbor:"3,keyasint,omitempty"`
 	Pages     []PageDelta `cbor:"4,keyasint,omitempty"`
+	// CompressedPages replaces Pages with a Snappy block of their encoding.
+	CompressedPages []byte `cbor:"5,keyasint,omitempty"`
 }
 
 // LaneRequest asks for the certified batches above Held, up to Target.

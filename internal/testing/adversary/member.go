@@ -7,6 +7,7 @@ import (
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/network/rpc"
+	"example.com/cohortnet/internal/protocol/cohort/transfer"
 )
 
 type (
@@ -118,6 +119,7 @@ func editTransfers(edit func(*Liar, snapshot.EntryList) snapshot.EntryList) []ru
 			content := &c.response.Batches[i].Content
 			content.Entries = edit(l, content.Entries)
 		}
+		_ = transfer.ExpandPages(c.response) // the honest peer compressed them
 		for i := range c.response.Pages {
 			page := &c.response.Pages[i]
 			page.Entries = edit(l, page.Entries)
@@ -155,6 +157,7 @@ func redirectProvider(l *Liar, c *submitCall) verdict {
 
 // misroutePages serves each page under the index of another.
 func misroutePages(_ *Liar, c *fetchCall) verdict {
+	_ = transfer.ExpandPages(c.response) // the honest peer compressed them
 	for i := range c.response.Pages {
 		c.response.Pages[i].Index ^= 1
 	}

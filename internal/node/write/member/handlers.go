@@ -16,6 +16,7 @@ import (
 	"example.com/cohortnet/internal/network/transport"
 	"example.com/cohortnet/internal/protocol/cohort/host"
 	"example.com/cohortnet/internal/protocol/cohort/mempool"
+	"example.com/cohortnet/internal/protocol/cohort/transfer"
 )
 
 // forgeryPenalty is the CPU time that a request with an invalid signature costs its sender's allowance.
@@ -82,6 +83,9 @@ func (s *Service) handleFetch(ctx context.Context, from netip.AddrPort, request 
 		}
 		return err
 	})
+	if err == nil && request.AcceptsCompression {
+		transfer.CompressPages(response)
+	}
 	if err == nil && s.fetchQuota.chargeResponse(sender, class, response) {
 		// A host's share of a slow uplink is less than the cohort's writes, so a member could never catch up.
 		transport.ExemptFromHostShare(ctx)

@@ -11,6 +11,7 @@ import (
 	"example.com/cohortnet/internal/protocol/cohort/host"
 	"example.com/cohortnet/internal/protocol/cohort/local"
 	"example.com/cohortnet/internal/protocol/cohort/seat"
+	"example.com/cohortnet/internal/protocol/cohort/transfer"
 )
 
 // sendMessages transmits the one-way messages of output.
@@ -76,11 +77,14 @@ func (d *driver) performFetch(fetch host.Fetch) {
 			requestExtension()
 		}
 	}})
-	method := rpc.SeatFetch
-	if fetch.Request.IsBulk() {
-		method = rpc.SeatTransfer
+	method, request := rpc.SeatFetch, *fetch.Request
+	if request.IsBulk() {
+		method, request.AcceptsCompression = rpc.SeatTransfer, true
 	}
-	response, err := method.Call(ctx, d.config.Client, fetch.Recipient, fetch.Request)
+	response, err := method.Call(ctx, d.config.Client, fetch.Recipient, &request)
+	if err == nil {
+		err = transfer.ExpandPages(response) // A response without pages fails its query.
+	}
 	if err != nil {
 		d.config.Logger.Debug("seat fetch failed", "cohort", fetch.Request.Cohort, "error", err)
 	}

@@ -132,7 +132,7 @@ func (j *Journal) restart(store *Store) {
 	*j = Journal{isValid: true, held: store.base.Vector}
 	j.appendEntry(logEntry{})
 	if store.baseCertificate != nil {
-		j.appendImage(store.base.BuildImage())
+		j.appendImage(store.BuildImage(store.base))
 		j.appendEntry(logEntry{Base: store.baseCertificate})
 	}
 }

@@ -34,6 +34,11 @@ func (v *Version) IsAncestorOf(vector snapshot.Vector, timestamp int64) bool {
 // BuildImage returns v in the form in which it is transferred and logged.
 func (v *Version) BuildImage() *transfer.Image { return transfer.NewImage(v.State, v.Metadata) }
 
+// BuildImage is version.BuildImage without the sort, for a version that is similar to the last one that the seat signed.
+func (s *Store) BuildImage(version *Version) *transfer.Image {
+	return s.listing.BuildImage(version.State, version.Metadata)
+}
+
 // BuildCheckpoint returns the checkpoint of version that has this kind and names batch.
 func (s *Store) BuildCheckpoint(version *Version, kind snapshot.Kind, batch snapshot.BatchID) snapshot.Checkpoint {
 	if version.inventory == (merkle.Hash{}) {

@@ -15,11 +15,14 @@ import (
 const (
 	// downloadTimeout, in milliseconds without progress, ends a download. A finished one is kept as long.
 	downloadTimeout = 6_000
-	// A member that restores a state hedges after restoreHedgeDelay, and gives the state up after restoreStallDuration without progress.
-	restoreHedgeDelay    = 1_500
-	restoreStallDuration = 5_000
+	// A member that restores a state hedges after restoreHedgeDelay.
+	restoreHedgeDelay = 1_500
+	// A restore or a prefetch chooses another state after bulkStallDuration without progress. That costs a query for every page.
+	bulkStallDuration = 5_000
 	// A download that a round waits for has urgentConcurrency queries in flight.
 	urgentConcurrency = 4
+	// The download of a predecessor's state can have maxInheritanceConcurrency, so that round trips do not decide its duration.
+	maxInheritanceConcurrency = 8
 )
 
 // imagePurpose says why a seat downloads an image.
@@ -62,20 +65,25 @@ type imageFetcher struct {
 	*environment
 	jobs   []*imageJob
 	caches map[epoch.CohortID]*transfer.Cache
+	// isImportStarted holds the cohorts of which an image was requested for another purpose than a prefetch.
+	isImportStarted map[epoch.CohortID]bool
 }
 
 func newImageFetcher(env *environment) *imageFetcher {
-	return &imageFetcher{environment: env, caches: map[epoch.CohortID]*transfer.Cache{}}
+	return &imageFetcher{environment: env, caches: map[epoch.CohortID]*transfer.Cache{}, isImportStarted: map[epoch.CohortID]bool{}}
 }
 
 // requestImage returns the image, or nil while it is being downloaded. The caller repeats the request
 // until it has the image. isStalled is set if the download has made no progress for a while.
 func (f *imageFetcher) requestImage(request imageRequest) (image *transfer.Image, isStalled bool) {
 	stallDuration := int64(2_000)
-	if request.purpose == forRestore {
-		stallDuration = restoreStallDuration
+	if request.purpose == forRestore || request.purpose == forPrefetch {
+		stallDuration = bulkStallDuration
 	}
 	checkpoint := &request.certificate.Checkpoint
+	if request.purpose != forPrefetch {
+		f.isImportStarted[checkpoint.Cohort] = true
+	}
 	owner := imageOwner{request.purpose, request.lane, checkpoint.Cohort, checkpoint.IsSealed()}
 	var job *imageJob
 	for _, candidate := range f.jobs {
@@ -130,6 +138,8 @@ func (f *imageFetcher) startJob(request imageRequest) *imageJob {
 	}
 	if request.purpose == forRestore {
 		config.MinHedgeDelay = restoreHedgeDelay
+	} else {
+		config.MaxConcurrency = maxInheritanceConcurrency
 	}
 	job := &imageJob{Download: transfer.NewDownload(f.now, config), inventory: checkpoint.Inventory, source: checkpoint.Cohort}
 	f.jobs = append(f.jobs, job)

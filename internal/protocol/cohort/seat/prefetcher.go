@@ -11,25 +11,31 @@ import (
 const (
 	firstPassLead  = 24_000
 	secondPassLead = 5_000
+	// A second pass that starts after minSecondPassLead would compete with the seal's round.
+	minSecondPassLead = 2_000
 )
 
 const (
 	prefetchConcurrency = 2
+	// maxPrefetchDelay is how long after the cohort's start, in milliseconds, a seat can still prefetch.
+	maxPrefetchDelay = 30_000
 	// minSecondPassPageCount is the size from which the changes since the first pass can delay an import.
 	minSecondPassPageCount = 8
 )
 
-// prefetch is the download of one predecessor's state before its seal.
+// prefetch is the download of one predecessor's state before a coordinator proposes its import.
 type prefetch struct {
 	source      epoch.CohortID
 	passCount   int
 	pollTimer   timer
 	certificate *snapshot.Certificate // of the current pass
-	isDone      bool
+	// needsSeal is set once a pass has ended so late that only the seal is worth another.
+	needsSeal bool
+	isDone    bool
 }
 
-// prefetcher fills the caches of the image fetcher before the cohort starts, so that an import transfers
-// only the last seconds of changes.
+// prefetcher fills the caches of the image fetcher, so that a vote for an import waits for no large download.
+// Its last pass fetches the seal while the coordinators do.
 type prefetcher struct {
 	*environment
 	images     *imageFetcher
@@ -55,12 +61,12 @@ func (p *prefetcher) schedulePass(f *prefetch, lead int64) {
 }
 
 func (p *prefetcher) advance() {
-	if p.now >= p.startsAt {
+	if p.now >= p.startsAt+maxPrefetchDelay {
 		p.prefetches = nil
 	}
 	for _, f := range p.prefetches {
 		switch {
-		case f.isDone:
+		case f.isDone || p.images.isImportStarted[f.source] || p.store.IsSettled(f.source):
 		case f.certificate != nil:
 			p.advancePass(f)
 		case p.awaitTimer(&f.pollTimer):
@@ -70,13 +76,15 @@ func (p *prefetcher) advance() {
 }
 
 func (p *prefetcher) pollSource(f *prefetch) {
-	p.startTimer(&f.pollTimer, 2*repeatDelay)
+	p.startTimer(&f.pollTimer, p.computeRetryDelay(p.startsAt, repeatDelay, maxPollDelay))
 	passCount := f.passCount
 	p.startPoll(certificatePoll{
 		cohort:      f.source,
 		memberCount: 1,
-		isUseful:    func(*snapshot.Certificate) bool { return f.certificate == nil && f.passCount == passCount },
-		onVerified:  func(verified *snapshot.Certificate) { f.certificate = verified },
+		isUseful: func(offered *snapshot.Certificate) bool {
+			return f.certificate == nil && f.passCount == passCount && (offered.Checkpoint.IsSealed() || !f.needsSeal)
+		},
+		onVerified: func(verified *snapshot.Certificate) { f.certificate = verified },
 	})
 }
 
@@ -84,8 +92,14 @@ func (p *prefetcher) advancePass(f *prefetch) {
 	switch image, isStalled := p.images.requestImage(imageRequest{purpose: forPrefetch, certificate: f.certificate}); {
 	case image != nil:
 		f.passCount++
-		f.isDone = f.passCount == 2 || image.PageCount() < minSecondPassPageCount
-		p.schedulePass(f, secondPassLead)
+		f.isDone = f.certificate.Checkpoint.IsSealed() || image.PageCount() < minSecondPassPageCount
+		f.needsSeal = f.passCount >= 2 || p.now >= p.startsAt-minSecondPassLead
+		if f.needsSeal {
+			f.certificate = nil
+			p.startTimer(&f.pollTimer, max(p.startsAt+repeatDelay-p.now, 1))
+		} else {
+			p.schedulePass(f, secondPassLead)
+		}
 	case isStalled:
 		f.certificate = nil
 		p.pollSource(f)

@@ -15,12 +15,15 @@ import (
 
 const (
 	// minHedgeDelay is the least time, in milliseconds, after which an unanswered query stops counting
-	// against Config.Concurrency, and another server can be asked for its pages.
+	// against the concurrency, and another server can be asked for its pages.
 	minHedgeDelay = 300
 	// maxHedgeDelay bounds the effect of a server that answers slowly on purpose.
 	maxHedgeDelay = 1_500
-	// maxHedgeCount bounds the unanswered queries beyond Config.Concurrency.
+	// maxHedgeCount bounds the unanswered queries beyond the concurrency.
 	maxHedgeCount = 8
+	// A page that arrives within maxFastResponseTime ms raises the concurrency by one. A slower one lowers it, because
+	// the queries may share a slow downlink.
+	maxFastResponseTime = 1_000
 	// fallbackThreshold is the number of queries without progress from which every second one goes to a fallback.
 	fallbackThreshold = 5
 	// inventoryIndex stands for the inventory among the missing parts.
@@ -32,11 +35,12 @@ type Config struct {
 	// Inventory comes from a verified certificate.
 	Inventory merkle.Hash
 	// Scope selects the pages to fetch.
-	Scope       snapshot.Scope
-	Cache       *Cache
-	Servers     []netip.AddrPort
-	Concurrency int
-	Random      *rand.Rand
+	Scope   snapshot.Scope
+	Cache   *Cache
+	Servers []netip.AddrPort
+	// Concurrency is the initial and the least number of queries in flight. Fast responses raise it up to MaxConcurrency, which can be 0.
+	Concurrency, MaxConcurrency int
+	Random                      *rand.Rand
 	// MinHedgeDelay, in milliseconds, spares the downlink if no round waits for the image. It can be 0.
 	MinHedgeDelay int64
 }
@@ -66,6 +70,8 @@ type Download struct {
 	missing []part
 	queries []*Query
 
+	concurrency int
+
 	fallbacks []netip.AddrPort
 	// promptQueries were answered within the hedge delay, so their servers are asked again first.
 	promptQueries   []*Query
@@ -81,7 +87,7 @@ type Download struct {
 func NewDownload(now int64, config Config) *Download {
 	servers := config.Servers
 	config.Random.Shuffle(len(servers), func(i, j int) { servers[i], servers[j] = servers[j], servers[i] })
-	return &Download{config: config, missing: []part{{index: inventoryIndex}}, hedgeDelay: minHedgeDelay, progressedAt: now}
+	return &Download{config: config, missing: []part{{index: inventoryIndex}}, concurrency: config.Concurrency, hedgeDelay: minHedgeDelay, progressedAt: now}
 }
 
 // Image returns the image once it has every page that overlaps the scope, and nil before.
@@ -111,7 +117,7 @@ func (d *Download) StartQueries(now int64) (started []*Query, deadline int64) {
 	}
 	// Silence can mean that the servers are busy, so the hedges get rarer.
 	d.hedgeDelay = max(min(max(d.hedgeDelay, (now-d.progressedAt)/4), maxHedgeDelay), d.config.MinHedgeDelay)
-	for d.countRecentQueries(now) < d.config.Concurrency && len(d.queries) < d.config.Concurrency+maxHedgeCount {
+	for d.countRecentQueries(now) < d.concurrency && len(d.queries) < d.concurrency+maxHedgeCount {
 		query := d.buildQuery(now)
 		if query == nil {
 			break
@@ -192,13 +198,24 @@ func (d *Download) FinishQuery(now int64, query *Query, response *message.FetchR
 		d.promptQueries = append(d.promptQueries, query)
 	}
 	d.hedgeDelay = min(max(2*(now-query.sentAt), minHedgeDelay), maxHedgeDelay)
+	if len(query.Request.Pages) > 0 {
+		d.adjustConcurrency(now - query.sentAt)
+	}
+}
+
+func (d *Download) adjustConcurrency(responseTime int64) {
+	step := 1
+	if responseTime > maxFastResponseTime {
+		step = -1
+	}
+	d.concurrency = max(min(d.concurrency+step, d.config.MaxConcurrency), d.config.Concurrency)
 }
 
 // failQuery retries at once, unless many queries have failed in a row: prompt failures must not
 // become a busy loop.
 func (d *Download) failQuery(now int64, query *Query) {
 	d.removeQuery(query)
-	if d.unproductiveCount > d.config.Concurrency+fallbackThreshold {
+	if d.unproductiveCount > d.concurrency+fallbackThreshold {
 		d.resumesAt = now + minHedgeDelay
 	}
 }

@@ -41,10 +41,14 @@ type Image struct {
 
 // NewImage returns the image of state. It takes time linear in the number of entries.
 func NewImage(state snapshot.State, metadata Metadata) *Image {
-	var listing Listing
-	listing.moveTo(state)
-	image := &Image{inventory: *listing.buildInventory(metadata)}
-	for listed := range listing.iteratePages {
+	return new(Listing).BuildImage(state, metadata)
+}
+
+// BuildImage returns NewImage(state, metadata). It sorts only the entries that the previous state of l lacks.
+func (l *Listing) BuildImage(state snapshot.State, metadata Metadata) *Image {
+	l.moveTo(state)
+	image := &Image{inventory: *l.buildInventory(metadata)}
+	for listed := range l.iteratePages {
 		image.pages = append(image.pages, extractLeaves(listed))
 	}
 	image.encoded = codec.Encode(&image.inventory)
