@@ -1,11 +1,13 @@
 package seat_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"example.com/cohortnet/internal/format/codec"
+	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/snapshot"
 )
 
@@ -106,6 +108,40 @@ func (l *loadedCohort) findLatestCompleteTimestamp() (timestamp int64) {
 		}
 	}
 	return timestamp
+}
+
+// BenchmarkBusyHosts gives a cohort of 7,000 records a backlog of 3,000 renewals, and 47 more per second. Its members
+// wait for a CPU that other work occupies, so their delays do not depend on the cohort's own work.
+func BenchmarkBusyHosts(b *testing.B) {
+	const recordCount, backlogCount, writesPerSecond, duration = 7_000, 3_000, 47, 45_000
+	for _, delay := range []float64{30, 100, 200, 300} {
+		b.Run(fmt.Sprint("delay=", delay), func(b *testing.B) {
+			for b.Loop() {
+				l := newLoadedCohort(b, recordCount)
+				l.runFor(lease / 3)
+				l.extraDelay, l.meanSchedulingDelay = linkDelay, delay
+				l.isDelivered = func(_, _ *node, body *message.SeatMessage) bool { return body.Vote == nil }
+				l.runFor(4 * slotDuration)
+				l.isDelivered = nil
+				savedCount, startedAt, drainDuration, maxAge := 0, l.now, int64(duration), int64(0)
+				for index, p := range l.providers[:backlogCount+writesPerSecond*duration/1_000] {
+					entry := p.signEntry(l.now+int64(max(index-backlogCount, 0))*1_000/writesPerSecond, lease)
+					l.schedule(entry.Record.IssuedAt(), func() { l.submitUntilSaved(entry, func(int64) { savedCount++ }) })
+				}
+				for ; l.now < startedAt+drainDuration; l.runFor(100) {
+					if l.now > startedAt+4*slotDuration {
+						maxAge = max(maxAge, l.now-l.findLatestCompleteTimestamp())
+					}
+					if savedCount >= backlogCount+int(l.now-startedAt-4*slotDuration)*writesPerSecond/1_000 {
+						drainDuration = l.now - startedAt
+					}
+				}
+				b.ReportMetric(float64(savedCount)*1_000/float64(drainDuration), "receipts/s")
+				b.ReportMetric(float64(drainDuration), "drain-ms")
+				b.ReportMetric(float64(maxAge), "max-age-ms")
+			}
+		})
+	}
 }
 
 // BenchmarkCohort runs the seats without sockets and disks. Only "cores" depends on the machine.

@@ -66,6 +66,8 @@ type cluster struct {
 	isDelivered func(from, to *node, body *message.SeatMessage) bool
 	// processor, if set, is shared by all nodes.
 	processor *processor
+	// meanSchedulingDelay, without a processor, is the mean of an exponential wait before each message and timer.
+	meanSchedulingDelay float64
 	// hasLiars tolerates invalid envelopes.
 	hasLiars bool
 	// fencedAt, if set, ends the extensions of the first term and is the time of its fence.

@@ -61,7 +61,7 @@ func (p *processor) chargeMessage(recipient *node, body *message.SeatMessage) {
 }
 
 func (c *cluster) runTimer(handleTimer func()) {
-	if c.processor != nil && c.processor.delaysTimers {
+	if c.processor != nil && c.processor.delaysTimers || c.meanSchedulingDelay > 0 {
 		c.runTask(handleTimer)
 	} else {
 		handleTimer()
@@ -70,6 +70,10 @@ func (c *cluster) runTimer(handleTimer func()) {
 
 // runTask runs task once the processor, if there is one, has finished all earlier tasks.
 func (c *cluster) runTask(task func()) {
+	if c.processor == nil && c.meanSchedulingDelay > 0 {
+		c.schedule(c.now+int64(c.meanSchedulingDelay*c.random.ExpFloat64()), task)
+		return
+	}
 	if c.processor == nil {
 		task()
 		return
