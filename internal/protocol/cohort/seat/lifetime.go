@@ -63,7 +63,17 @@ func (l *lifetime) searchSealingHeader() {
 			return
 		case !header.HasCohort(l.id):
 			l.sealsAt = l.roundUpToSlot(header.ActivatesAt)
+			l.prefetchSuccessors(header)
 			return
+		}
+	}
+}
+
+// prefetchSuccessors makes the driver fetch the descriptors of the successors in header. Their members' downloads have no priority before that.
+func (l *lifetime) prefetchSuccessors(header *epoch.Header) {
+	if l.now < l.sealsAt {
+		for _, successor := range header.ListSuccessors(l.id.Index, l.Header) {
+			l.Directory.FindCohort(successor)
 		}
 	}
 }
