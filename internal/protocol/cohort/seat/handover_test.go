@@ -67,6 +67,32 @@ func TestLargeStateIsPrefetchedInPages(t *testing.T) {
 	successors[0].waitForTopic(30_000, recordCount, true)
 }
 
+// The successors' requests are lost until their members have had the time to fetch the seal, which has many late changes.
+func TestMembersFetchTheSealBeforeItsImportIsProposed(t *testing.T) {
+	t.Parallel()
+	const recordCount, changeCount, lead, recordLength = 900, 150, 12_000, 500
+	c, nodes := newRunningCluster(t, 4)
+	providers := c.registerProviders(nodes, recordCount, record.MaxPayloadLength)
+	successors := c.addCohort(c.now+lead, epoch.CoordinatorCount+2)
+	c.isDelivered = func(from, _ *node, _ *message.SeatMessage) bool { return from.id == nodes[0].id }
+	c.runFor(lead - 2_000)
+	for index, p := range providers[:changeCount] {
+		nodes[index%len(nodes)].submitEntry(p.signEntry(c.now, lease), false)
+	}
+	c.runFor(8_000)
+	sentLength := sumSentLengths(nodes)
+	c.isDelivered = nil
+	c.waitUntil(10_000, "the import", func() bool {
+		count, _ := successors[len(successors)-1].readTopic()
+		return count == recordCount
+	})
+	if length := sumSentLengths(nodes) - sentLength; length > changeCount*recordLength/4 {
+		t.Errorf("the old members sent %d bytes after the import was proposed", length)
+	} else {
+		t.Logf("length=%d", length)
+	}
+}
+
 func TestSplitAndMergeMoveEachRecordToItsOwner(t *testing.T) {
 	t.Parallel()
 	const recordCount = 1_000

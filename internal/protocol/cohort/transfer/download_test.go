@@ -132,3 +132,42 @@ func TestLyingServersCannotAlterState(t *testing.T) {
 		}
 	}
 }
+
+func TestConcurrencyFollowsTheResponseTime(t *testing.T) {
+	const minConcurrency, maxConcurrency = 2, 8
+	scope := newScope(epoch.Layout{CohortCount: 1})
+	source := transfer.NewImage(snapshot.State{}.Merge(scope, newEntries(t, 12_000, 1, record.Content{}), 0), transfer.Metadata{})
+	download := transfer.NewDownload(1, transfer.Config{
+		Inventory: source.Digest(), Scope: scope, Cache: &transfer.Cache{}, Servers: []netip.AddrPort{netip.AddrPortFrom(netip.IPv6Loopback(), 1)},
+		Concurrency: minConcurrency, MaxConcurrency: maxConcurrency, Random: rand.New(rand.NewPCG(1, 1)),
+	})
+	now, queryCounts := int64(1), []int(nil)
+	for _, responseTime := range []int64{300, 300, 300, 300, 1_200, 1_200, 300, 300} {
+		queries, _ := download.StartQueries(now)
+		now += responseTime
+		for _, query := range queries {
+			download.FinishQuery(now, query, source.Serve(query.Request))
+		}
+		queryCounts = append(queryCounts, len(queries))
+	}
+	if expected := []int{1, minConcurrency, 4, maxConcurrency, maxConcurrency, minConcurrency, minConcurrency, 4}; !slices.Equal(queryCounts, expected) {
+		t.Errorf("queryCounts=%d, expected %d", queryCounts, expected)
+	}
+}
+
+func TestImageOfAMovedListingEqualsANewOne(t *testing.T) {
+	scope, entries := newScope(epoch.Layout{CohortCount: 1}), newEntries(t, 500, 3, record.Content{})
+	earlier := snapshot.State{}.Merge(scope, entries[:1_400], 0)
+	later := earlier.Merge(scope, append(entries[1_400:], newEntries(t, 10, 3, record.Content{IssuedAt: 1})...), 0)
+	var listing transfer.Listing
+	states, images := []snapshot.State{later, earlier, later}, []*transfer.Image(nil)
+	for _, state := range states {
+		images = append(images, listing.BuildImage(state, transfer.Metadata{}))
+	}
+	for index, image := range images {
+		expected := transfer.NewImage(states[index], transfer.Metadata{})
+		if image.Digest() != expected.Digest() || !slices.EqualFunc(image.ListEntries(), expected.ListEntries(), snapshot.Entry.Equals) {
+			t.Errorf("image at index=%d differs from NewImage", index)
+		}
+	}
+}
