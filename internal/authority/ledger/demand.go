@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"maps"
+
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/merkle"
 	"example.com/cohortnet/internal/format/record"
@@ -58,6 +60,8 @@ func (d *layoutDemand) addLeaf(leaf epoch.ShardID, sum shardDemand, delta int) {
 type demand struct {
 	// shards has an entry for every depth, whether or not the layout splits that far.
 	shards map[epoch.ShardID]shardDemand
+	// peakShardCount is the largest length of shards since shrinkTables has built it.
+	peakShardCount int
 	// origins holds the units of each origin's scope but uncappedOrigin, by shard of epoch.MaxDepth.
 	origins map[origin]map[epoch.ShardID]int
 	// originTotals holds the units of each scope in all shards, and unitCount their sum.
@@ -133,6 +137,17 @@ func (d *demand) countSlot(key record.PublicKey, slot topicSlot, isKeyActive boo
 	root := epoch.GetRootShard(slot.Topic)
 	storeUnlessZero(d.topics, slot.Topic, d.shards[root].unitCount)
 	storeUnlessZero(d.largeTopics, slot.Topic, d.exceedsLevel(root, getReliefLevel()))
+	d.shrinkTables()
+}
+
+// shrinkTables rebuilds shards and topics once they have lost three quarters of their entries, because a map keeps
+// its peak capacity. It takes amortized constant time.
+func (d *demand) shrinkTables() {
+	const minPeakCount, shrinkDivisor = 256, 4
+	d.peakShardCount = max(d.peakShardCount, len(d.shards))
+	if d.peakShardCount >= minPeakCount && len(d.shards) < d.peakShardCount/shrinkDivisor {
+		d.shards, d.topics, d.peakShardCount = maps.Collect(maps.All(d.shards)), maps.Collect(maps.All(d.topics)), len(d.shards)
+	}
 }
 
 func (d *demand) countOriginUnits(o origin, shard epoch.ShardID, unitDelta int) {
