@@ -24,3 +24,11 @@ The second row failed because a seeker stops its probes at three near members, s
 
 No option adds a call. We did not widen the pass, because silence can also be overload. A near liar can delay its replies to appear distant, but it then competes with all distant honest members
 in a random order. Split topics and overloaded servers keep the order by rank.
+
+## False overload
+
+We then let the near fifth of 160 peers, with a cohort of 100, answer pins or fetches with silence, `unavailable`, `overloaded` or a mix. One case forced refusals: 3 of 24, when all near peers reported overload for records.
+After four such shared servers, only one member is asked. It was the best by rank, and so often an unmeasured near liar. Every later pass starts with the shared servers again, and their next overload reply ends it.
+
+That one member is now a distant one: 0 of 384 lookups were refused, and the slowest took 0.63 s. The later passes are unchanged, because they keep a real overload away from the members.
+Liars that hold four of a seeker's shared servers and that distant member can therefore still cause a refusal.

@@ -183,6 +183,8 @@ func (c *Client) planMemberPass(r *route, isOverloaded bool) *request.Pass {
 	pass := &request.Pass{Tiers: []request.Tier{newRankedTier(r.members, 1), c.newDistantTier(r.members, 0)}, MaxCallCount: hintedCallCount - 1}
 	if !isOverloaded && c.sweepReserve.AllowN(time.Now(), retryCallCount) {
 		pass.InitialCount, pass.IsFree = retryCallCount, true
+	} else { // One more overload reply ends the pass, and the retry budget has at most one token.
+		pass.Tiers = pass.Tiers[1:]
 	}
 	return pass
 }

@@ -8,17 +8,19 @@ import (
 	"time"
 
 	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/node/read/seeker"
 	"example.com/cohortnet/internal/testing/adversary"
 	"example.com/cohortnet/internal/testing/testnet/readnet"
 )
 
+const liarNetworkRegionCount = 5
+
 // runWithNearLiars runs test on a network in which every peer of region 0 is a liar, including 7 of the 20 members. The liars start honest.
 func runWithNearLiars(t *testing.T, test func(*testing.T, *readnet.TopicNetwork)) {
-	const regionCount = 5
 	links := &readnet.Links{}
-	for region := range regionCount {
-		links.RoundTrips = append(links.RoundTrips, slices.Repeat([]time.Duration{150 * time.Millisecond}, regionCount))
+	for region := range liarNetworkRegionCount {
+		links.RoundTrips = append(links.RoundTrips, slices.Repeat([]time.Duration{150 * time.Millisecond}, liarNetworkRegionCount))
 		links.RoundTrips[region][region] = 20 * time.Millisecond
 	}
 	synctest.Test(t, func(t *testing.T) {
@@ -69,6 +71,34 @@ func TestDistantMemberFollowsNearSilentMembers(t *testing.T) {
 				})
 			}
 			searches.Wait()
+		}
+	})
+}
+
+// Four shared servers that report overload leave one token of the retry budget, so only one member is asked within tokenInterval.
+func TestDistantMemberFollowsFalseOverloadOfSharedServers(t *testing.T) {
+	const tokenInterval = time.Second
+	runWithNearLiars(t, func(t *testing.T, network *readnet.TopicNetwork) {
+		network.ReportDemand(0, 20, 0)
+		time.Sleep(8 * time.Second)
+		clients := network.NewLinkedSeekers(16, 1)
+		for _, client := range clients {
+			requireSample(t, client.Seeker, network.Topics[0], seeker.SampleOptions{Count: 5}, 5)
+		}
+		time.Sleep(3 * time.Second)
+		network.Intercept(func(peerIndex int, request, response []byte) []byte {
+			if peerIndex%liarNetworkRegionCount == 0 && rpc.FetchRanks.Matches(request) {
+				return rpc.EncodeError(rpc.ErrOverloaded)
+			}
+			return response
+		})
+		for _, client := range clients {
+			startedAt := time.Now()
+			requireSample(t, client.Seeker, network.Topics[0], seeker.SampleOptions{Count: 5}, 5)
+			latency := time.Since(startedAt)
+			if t.Logf("latency=%s", latency); latency >= tokenInterval {
+				t.Errorf("expected the records from the first member, within %s", tokenInterval)
+			}
 		}
 	})
 }
