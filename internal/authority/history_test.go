@@ -141,22 +141,3 @@ func TestRestoredAuthoritySuppliesTheDescriptorsOfTheRunningCohorts(t *testing.T
 		return err == nil && slices.Contains(response.Referrals.Cohorts, lost.GetCohortID(0))
 	})
 }
-
-func TestCurrentGenesisHasNoRetirementsAfterAReturnToVersion2(t *testing.T) {
-	t.Parallel()
-	n := newNetwork(t, 1, nil)
-	n.genesis.ProtocolVersion = epoch.Version3 // Its peers keep it from activating version 4, from which there is no return.
-	requireSuccess(t, n.genesis.Finalize())
-	n.startAuthorities(0)
-	var peer *testPeer
-	for range 4 {
-		peer = n.startPeer(peerOptions{versions: &epoch.VersionRange{Min: epoch.MinProtocolVersion, Max: epoch.Version3}})
-	}
-	peer.waitForGeneration(t, 1)
-	n.growNetwork(2)
-	n.enact(ledger.Proposal{Action: ledger.ActionSet, Name: ledger.ProtocolVersionName, Value: "2"}, 0, 1)
-	waitUntil(t, "the previous release could read the genesis file", func() bool {
-		current, err := authority.LoadCurrentGenesis(n.configs[0].Directory)
-		return err == nil && len(current.Replacements) == 1 && len(current.Retirements) == 0
-	})
-}

@@ -86,10 +86,10 @@ type overviewWriter struct {
 	retirements  []epoch.Retirement
 }
 
-// appendRetirements adds the authority sets that l has superseded and that known lacks. A release that
-// runs only version 2 rejects a genesis file with retirements. During a restart, only the barrier bounds a set's headers.
+// appendRetirements adds the authority sets that l has superseded and that known lacks.
+// During a restart, only the barrier bounds a set's headers.
 func appendRetirements(known []epoch.Retirement, l *ledger.Ledger) []epoch.Retirement {
-	for len(known) < len(l.Replacements()) && len(l.Headers()) > 0 && l.Policy().HasVersion3() && l.GetRestartTime() == 0 {
+	for len(known) < len(l.Replacements()) && len(l.Headers()) > 0 && l.GetRestartTime() == 0 {
 		known = append(slices.Clip(known), epoch.ComputeRetirement(l.Headers(), len(known)))
 	}
 	return known
@@ -130,9 +130,6 @@ func (w *overviewWriter) writeFiles(isRunning bool) (err error) {
 		genesis.Replacements = w.engine.ListAppliedReplacements(l)
 		w.retirements = appendRetirements(w.retirements, l)
 		genesis.Retirements = w.retirements
-		if !l.Policy().HasVersion3() && w.isCurrent(l) { // after a return to version 2
-			genesis.Retirements = nil
-		}
 	})
 	// The overview is not synced, because the next one restores it.
 	path := filepath.Join(w.config.Directory, overviewFileName)

@@ -20,20 +20,8 @@ func (r *Reader) newClock(config *Config) *clock.Clock {
 	return clock.New(clock.Config{
 		Network: config.Genesis.NetworkID(), Client: r.client, Now: config.Now, ReadRawClock: config.readRawClock,
 		GetAuthorities: r.listAuthorities, ResolveCohort: cohorts.resolveCohort, DrawCohort: cohorts.drawCohort, Logger: config.Logger,
-		GetProtocolVersion: r.getOldestRecentVersion, MemberKey: memberKey, IsLookupOnly: config.Mode == ModeSeek,
+		MemberKey: memberKey, IsLookupOnly: config.Mode == ModeSeek,
 	})
-}
-
-// getOldestRecentVersion returns the protocol version that the members of all recent headers run.
-func (r *Reader) getOldestRecentVersion() int {
-	latest := r.resolver.GetLatestView()
-	if latest == nil {
-		return r.genesis.ProtocolVersion
-	}
-	if previous := r.resolver.GetView(latest.Generation - 1); previous != nil {
-		return min(latest.ProtocolVersion, previous.ProtocolVersion)
-	}
-	return latest.ProtocolVersion
 }
 
 // listRecentHeaders returns the latest header and its predecessor, the active one first. The clock can be

@@ -3,13 +3,21 @@
 package upgrade
 
 import (
+	"flag"
 	"fmt"
 	"os"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"example.com/cohortnet/internal/format/certificate"
+	"example.com/cohortnet/internal/format/epoch"
+	"example.com/cohortnet/internal/testing/testnet"
 )
+
+// It is off by default, because three more handovers would take CPU time from the rolling upgrade, which allows no failed lookup.
+var activatesAfterRestart = flag.Bool("activate", false, "also activate the current protocol version on each restarted network")
 
 const (
 	// absentProviderCount providers register once and never run again.
@@ -62,6 +70,31 @@ func checkRestart(t *testing.T, releasedCommit string) {
 	n.run("advertise", splitTopic, n.getAPIFlag(withdrawnNodeIndex), "--receipt", n.getPath("documents/registration.json"))
 	checkDocuments(t, n.binaryPath, n.directory)
 	n.checkOptionsAreRefused(releasedBinaryPath)
+	if *activatesAfterRestart {
+		n.checkActivationKeepsListings()
+	}
+}
+
+// checkActivationKeepsListings activates the current protocol version, and compares the listings after the handover with those before it.
+func (n *processNetwork) checkActivationKeepsListings() {
+	expected := make(map[string][]string)
+	for topic, population := range map[string]int{splitTopic: splitPopulation + 1, smallTopic: smallPopulation} {
+		testnet.WaitUntil(n.t, stepTimeout, "the listing has the latest registration", func() bool {
+			expected[topic] = n.waitForListing(topic).listProviderIDs()
+			return len(expected[topic]) == population
+		})
+	}
+	for index := range certificate.ComputeQuorumSize(authorityCount) {
+		n.runUntilSuccess("authority", "set", "--dir", n.getPath("authority-%d", index), fmt.Sprint("protocol_version=", epoch.ProtocolVersion))
+	}
+	n.waitForActivation()
+	time.Sleep(handoverDuration)
+	for topic, expectedIDs := range expected {
+		if ids := n.waitForListing(topic).listProviderIDs(); !slices.Equal(ids, expectedIDs) {
+			n.t.Errorf("topic=%q: providers=%v after the activation, expected %v", topic, ids, expectedIDs)
+		}
+	}
+	n.run("advertise", smallTopic, n.getAPIFlag(0))
 }
 
 // checkOptionsAreRefused checks that releasedBinaryPath does not verify a proof with a sampling option that it lacks.

@@ -13,7 +13,6 @@ import (
 	cometkey "github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/p2p/conn"
 
-	"example.com/cohortnet/internal/authority/ledger"
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
 	"example.com/cohortnet/internal/network/hostname"
@@ -50,12 +49,7 @@ func (e *Engine) ProbeQuorum(ctx context.Context, authorities epoch.AuthoritySet
 
 // probePeerPort reports whether authority answers over UDP, and runs a release that can follow the ledger.
 func (e *Engine) probePeerPort(ctx context.Context, authority epoch.Authority) bool {
-	var needsVersion3 bool
-	e.ViewLedger(func(l *ledger.Ledger) { needsVersion3 = l.Policy().HasVersion3() })
-	if !needsVersion3 {
-		return e.requestOffer(ctx, authority.Address) != nil
-	}
-	// Only a release with version 3 knows this method. It ignores a header of version 1 with generation 0.
+	// A release of version 2 lacks this method. It ignores a header of version 1 with generation 0.
 	_, err := rpc.ReportHeader.Call(ctx, e.config.Client, authority.Address, &epoch.SignedHeader{Header: epoch.Header{ProtocolVersion: 1}})
 	return err == nil
 }

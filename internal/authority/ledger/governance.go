@@ -86,13 +86,16 @@ func (l *Ledger) CheckProposal(proposal *Proposal) error {
 	if err := l.Policy().CheckProposal(proposal); err != nil || proposal.Action != ActionSet {
 		return cmp.Or(err, l.checkPendingRestart(proposal))
 	}
-	return cmp.Or(l.Policy().CheckVersionReturn(proposal), l.checkRemainingRoster(l.previewAssignment(proposal), l.Policy().HasVersion3()))
+	if err := l.Policy().CheckVersionReturn(proposal); err != nil && l.Policy().HasVersion4() { // Earlier ledgers apply a return.
+		return err
+	}
+	return l.checkRemainingRoster(l.previewAssignment(proposal), l.Policy().HasVersion3())
 }
 
 // CheckVote returns why an authority must not vote for proposal now, or nil. It adds to CheckProposal the
-// conditions that are no replicated rules, because ledgers of version 2 apply a proposal without them.
+// conditions that are no replicated rules, because ledgers of earlier versions apply a proposal without them.
 func (l *Ledger) CheckVote(proposal *Proposal) error {
-	if err := cmp.Or(l.CheckProposal(proposal), l.checkVersion2Ban(proposal)); err != nil || proposal.Action != ActionSet {
+	if err := cmp.Or(l.Policy().CheckVersionReturn(proposal), l.CheckProposal(proposal), l.checkVersion2Ban(proposal)); err != nil || proposal.Action != ActionSet {
 		return err
 	}
 	// The checks of a Policy compare names, whereas its assignments follow the laxer rules of JSON.
@@ -243,12 +246,7 @@ func (l *Ledger) applyAgreedProposals() {
 			hasPolicyChanged = true
 		}
 	}
-	if l.Policy().ProtocolVersion < previousVersion {
-		l.state.Governance.RevertedVersion = max(l.state.Governance.RevertedVersion, previousVersion)
-	}
-	if g := &l.state.Governance; previousVersion < epoch.Version3 && g.Policy.HasVersion3() && g.RevertedVersion >= epoch.Version3 {
-		g.ReactivatedAt = l.state.Time
-	}
+	l.recordVersionReturn(previousVersion)
 	if previousVersion < epoch.Version3 && l.Policy().HasVersion3() && len(l.state.Headers) > 0 && l.state.Headers[0].Header.IsVersion1() {
 		l.state.Governance.Version1RecordsExpireAt = l.state.Time + l.genesis.Parameters.TicketLifetime + l.genesis.Parameters.MaxLease
 	}

@@ -14,7 +14,7 @@ var (
 	GetTimestamp = Method[message.TimestampRequest, message.TimestampResponse]{Kind: 41, Name: "get-timestamp", MaxRequestLength: 32, Class: transport.ClassReplication, Cost: 30 * time.Microsecond, IsShort: true}
 	// ObserveAddress returns the source address of the request, unverified.
 	ObserveAddress = Method[Empty, netip.AddrPort]{Kind: 42, Name: "observe-address", MaxRequestLength: 8, IsShort: true}
-	// GetBoundedTimestamp replaces GetTimestamp for members from protocol version 3 on.
+	// GetBoundedTimestamp replaces GetTimestamp for members.
 	GetBoundedTimestamp = Method[message.TimestampRequest, message.BoundedTimestampResponse]{
 		Kind: 43, Name: "get-bounded-timestamp", MaxRequestLength: 32, Class: transport.ClassReplication, Cost: 30 * time.Microsecond, IsShort: true,
 	}

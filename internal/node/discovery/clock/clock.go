@@ -58,8 +58,6 @@ type Config struct {
 	ResolveCohort func(context.Context) (*epoch.Cohort, error)
 	// DrawCohort replaces ResolveCohort after a failure. It can return every cohort, since some may have lost their members.
 	DrawCohort func(context.Context) (*epoch.Cohort, error)
-	// GetProtocolVersion returns the lowest version of the cohorts that those two functions can return.
-	GetProtocolVersion func() int
 	// MemberKey is the identity of a peer that can hold seats. It reads its own seat's time locally, because not every NAT hairpins.
 	MemberKey *record.PublicKey
 	Logger    *slog.Logger

@@ -31,13 +31,12 @@ type fixture struct {
 	cohort       epoch.Cohort
 	authorities  epoch.AuthoritySet
 	memberCount  int
-	version      int
 	localError   atomic.Int64
 	requestCount atomic.Int64
 }
 
 func newFixture(localError time.Duration) *fixture {
-	f := &fixture{version: epoch.Version3}
+	f := &fixture{}
 	f.localError.Store(int64(localError))
 	for seat := range cohortSize {
 		f.cohort.Members = append(f.cohort.Members, epoch.Member{Address: memnet.GetAddress(seat)})
@@ -47,8 +46,6 @@ func newFixture(localError time.Duration) *fixture {
 		Now:            func() time.Time { return time.Now().Add(time.Duration(f.localError.Load())) },
 		GetAuthorities: func() epoch.AuthoritySet { return f.authorities },
 		ResolveCohort:  func(context.Context) (*epoch.Cohort, error) { return &f.cohort, nil },
-
-		GetProtocolVersion: func() int { return f.version },
 	})
 	return f
 }
@@ -139,7 +136,7 @@ func TestClockIsCorrectedDespiteAThirdOfLiars(t *testing.T) {
 }
 
 func TestMinorityAndReplayedTimestampsCannotSetTheClock(t *testing.T) {
-	runForEachVersion(t, 0, func(t *testing.T, f *fixture) {
+	runWithFixture(t, 0, func(t *testing.T, f *fixture) {
 		f.addMembers(cohortSize/2, -time.Hour, false)
 		f.addMembers(cohortSize/2, -time.Hour, true)
 		for range 5 {

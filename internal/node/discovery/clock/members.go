@@ -30,8 +30,6 @@ func (c *Clock) queryMembers(ctx context.Context, authoritiesDone <-chan struct{
 	return cmp.Or(c.applyFallback(next), err)
 }
 
-func (c *Clock) hasBoundedTimestamps() bool { return c.config.GetProtocolVersion() >= epoch.Version3 }
-
 func (c *Clock) selectCohort(ctx context.Context) (*epoch.Cohort, error) {
 	c.mutex.Lock()
 	isRetry := c.lastError != nil
@@ -55,7 +53,7 @@ func (c *Clock) measureWithMembers(ctx context.Context) (*measurement, error) {
 	sample := memberSample{seatCount: len(seats), startedAt: startedAt, current: latest.extrapolateOffset(startedAt), isRenewal: latest.isPrecise(startedAt)}
 	q := c.newQuery(ctx, len(seats), transport.CallOptions{IsRedundant: len(seats) > 2*initialSampleSize})
 	defer q.close()
-	q.isBounded = c.hasBoundedTimestamps()
+	q.isBounded = true
 	growSample := func() {
 		size := sample.computeSize()
 		for _, seat := range seats[sample.queriedCount:size] {
@@ -77,7 +75,7 @@ func (c *Clock) measureWithMembers(ctx context.Context) (*measurement, error) {
 				ticker.Reset(hedgeDelay) // Answers that are still arriving indicate load, not silence.
 				sample.addReading(r)
 			}
-			if agreed := sample.findAgreement(maxMemberError); agreed != nil && (!q.isBounded || c.isConclusive(agreed)) {
+			if agreed := sample.findAgreement(maxMemberError); agreed != nil && c.isConclusive(agreed) {
 				return agreed, nil
 			}
 			if (finishedCount == sample.queriedCount || sample.queriedCount < sample.getMajoritySize()) && ctx.Err() == nil {
@@ -118,7 +116,7 @@ func (c *Clock) isFromSystemClocks(m *measurement, now instant) bool {
 func (c *Clock) findDispute(m *measurement, now instant) error {
 	hasBaseline, baselineOffset := c.baseline.isInForce(now), c.baseline.extrapolateOffset(m.instant)
 	switch shift := m.offset - baselineOffset; {
-	case c.hasBoundedTimestamps() && m.offset.Abs() > maxHonestSkew && c.isFromSystemClocks(m, now):
+	case m.offset.Abs() > maxHonestSkew && c.isFromSystemClocks(m, now):
 		return newSystemClockDispute(m) // A baseline from the same clocks is no evidence.
 	case hasBaseline && shift.Abs() <= maxMemberError, m.errorBound > 0 && (!hasBaseline || shift > 0):
 		return nil
@@ -130,7 +128,7 @@ func (c *Clock) findDispute(m *measurement, now instant) error {
 		return nil // The members have caught up with the system clock, which only they had contradicted.
 	case hasBaseline:
 		return fmt.Errorf("offset=%v contradicts the earlier offset=%v", m.offset, baselineOffset)
-	case c.hasBoundedTimestamps() && m.offset.Abs() > maxHonestSkew && !m.confirmsLocalTime(c.baseline):
+	case m.offset.Abs() > maxHonestSkew && !m.confirmsLocalTime(c.baseline):
 		return newSystemClockDispute(m)
 	}
 	return nil

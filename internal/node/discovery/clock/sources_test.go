@@ -41,36 +41,29 @@ func (f *fixture) requireSeatTime(t *testing.T, expectedError, tolerance time.Du
 	}
 }
 
-// runForEachVersion runs test with a new fixture under both protocol versions.
-func runForEachVersion(t *testing.T, localError time.Duration, test func(*testing.T, *fixture)) {
+// runWithFixture runs test in virtual time with a new fixture.
+func runWithFixture(t *testing.T, localError time.Duration, test func(*testing.T, *fixture)) {
 	t.Helper()
-	for _, version := range []int{epoch.Version3 - 1, epoch.Version3} {
-		synctest.Test(t, func(t *testing.T) {
-			f := newFixture(localError)
-			defer f.Close()
-			f.version = version
-			test(t, f)
-		})
-	}
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(localError)
+		defer f.Close()
+		test(t, f)
+	})
 }
 
 func TestTwoWrongAuthoritiesDoNotMoveTheClockOfLookups(t *testing.T) {
 	for _, authorityError := range []time.Duration{commonError, -1375 * time.Millisecond} {
-		runForEachVersion(t, 0, func(t *testing.T, f *fixture) {
+		runWithFixture(t, 0, func(t *testing.T, f *fixture) {
 			f.addTwoOfFourAuthorities(authorityError)
 			f.requireRefusal(t)
 			f.addMembers(cohortSize, 0, false)
-			if f.version < epoch.Version3 {
-				f.requireRefusal(t)
-			} else {
-				f.requireCorrectTime(t)
-			}
+			f.requireCorrectTime(t)
 		})
 	}
 }
 
 func TestTwoAuthoritiesCorrectSeatsAloneAndLookupsWithTheMembers(t *testing.T) {
-	runForEachVersion(t, commonError, func(t *testing.T, f *fixture) {
+	runWithFixture(t, commonError, func(t *testing.T, f *fixture) {
 		f.addTwoOfFourAuthorities(0)
 		f.requireSeatTime(t, 0, time.Millisecond)
 		f.addUnmeasuredMembers(cohortSize, 0)
@@ -80,7 +73,7 @@ func TestTwoAuthoritiesCorrectSeatsAloneAndLookupsWithTheMembers(t *testing.T) {
 
 func TestTwoAuthoritiesDisputeAnErrorThatTheMembersShare(t *testing.T) {
 	for _, isLate := range []bool{false, true} {
-		runForEachVersion(t, commonError, func(t *testing.T, f *fixture) {
+		runWithFixture(t, commonError, func(t *testing.T, f *fixture) {
 			f.addUnmeasuredMembers(cohortSize, commonError)
 			if isLate {
 				_ = f.Synchronize(t.Context()) // Nothing can show the error yet.
@@ -109,16 +102,6 @@ func TestUnmeasuredMembersDoNotMoveTheClockOfLookups(t *testing.T) {
 	})
 }
 
-func TestMembersOfVersion2CorrectANewNode(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(commonError)
-		defer f.Close()
-		f.version = epoch.Version3 - 1
-		f.addUnmeasuredMembers(cohortSize, 0)
-		f.requireCorrectTime(t)
-	})
-}
-
 // The authorities' error at the first measurement stands for the pause.
 func TestMeasuredMembersAdvanceAPausedClockForLookups(t *testing.T) {
 	for _, isLookupOnly := range []bool{true, false} {
@@ -142,7 +125,7 @@ func TestMeasuredMembersAdvanceAPausedClockForLookups(t *testing.T) {
 func TestMembersWhoseClocksAreTwoAllowancesApartYieldATime(t *testing.T) {
 	const skew = 900 * time.Millisecond
 	for _, localError := range []time.Duration{skew, 0, -skew} {
-		runForEachVersion(t, localError, func(t *testing.T, f *fixture) {
+		runWithFixture(t, localError, func(t *testing.T, f *fixture) {
 			f.addUnmeasuredMembers(cohortSize/2, skew)
 			f.addUnmeasuredMembers(cohortSize/2, -skew)
 			f.requireSeatTime(t, 0, skew)
@@ -157,7 +140,7 @@ func TestMembersWhoseClocksAreTwoAllowancesApartYieldATime(t *testing.T) {
 func TestLiarsCannotUseTheSkewOfMembers(t *testing.T) {
 	const honestError = -900 * time.Millisecond
 	for _, lie := range []time.Duration{-2800 * time.Millisecond, 1500 * time.Millisecond} {
-		runForEachVersion(t, honestError, func(t *testing.T, f *fixture) {
+		runWithFixture(t, honestError, func(t *testing.T, f *fixture) {
 			f.addMembers(53, lie, false)
 			f.addUnmeasuredMembers(60, honestError)
 			f.requireSeatTime(t, honestError, time.Millisecond)
@@ -166,7 +149,7 @@ func TestLiarsCannotUseTheSkewOfMembers(t *testing.T) {
 }
 
 func TestMemberReadsItsOwnSeatWithoutADatagram(t *testing.T) {
-	runForEachVersion(t, 0, func(t *testing.T, f *fixture) {
+	runWithFixture(t, 0, func(t *testing.T, f *fixture) {
 		f.cohort.Members = f.cohort.Members[:4]
 		f.addUnmeasuredMembers(2, 0)
 		f.config.MemberKey = &record.PublicKey{1}
@@ -232,10 +215,10 @@ func TestCommonSlewDoesNotMoveTheTimeOrEndsItsErrorBound(t *testing.T) {
 
 func TestMembersThatCatchUpWithTheSystemClockReplaceTheirEarlierTime(t *testing.T) {
 	for _, isLookupOnly := range []bool{true, false} {
-		runForEachVersion(t, 0, func(t *testing.T, f *fixture) {
+		runWithFixture(t, 0, func(t *testing.T, f *fixture) {
 			f.config.IsLookupOnly = isLookupOnly
 			f.addUnmeasuredMembers(cohortSize, commonError)
-			_ = f.Synchronize(t.Context()) // Version 2 takes the members' time.
+			_ = f.Synchronize(t.Context()) // The members' time is disputed.
 			synctest.Wait()
 			f.memberCount = 0
 			f.addUnmeasuredMembers(cohortSize, 0)
@@ -247,7 +230,7 @@ func TestMembersThatCatchUpWithTheSystemClockReplaceTheirEarlierTime(t *testing.
 
 func TestTwoWrongAuthoritiesDoNotMoveTheClockInSmallSteps(t *testing.T) {
 	for _, localError := range []time.Duration{0, time.Hour} {
-		runForEachVersion(t, localError, func(t *testing.T, f *fixture) {
+		runWithFixture(t, localError, func(t *testing.T, f *fixture) {
 			f.addAuthorities(make([]time.Duration, 4))
 			f.requireCorrectTime(t)
 			for step := range time.Duration(10) {
@@ -284,7 +267,7 @@ func TestCorrectionByUnmeasuredMembersIsCompleteOrRefused(t *testing.T) {
 func TestSeatsPreferTwoAuthoritiesToUnmeasuredMembers(t *testing.T) {
 	for _, memberError := range []time.Duration{commonError, -commonError} {
 		for _, isLate := range []bool{false, true} {
-			runForEachVersion(t, memberError, func(t *testing.T, f *fixture) {
+			runWithFixture(t, memberError, func(t *testing.T, f *fixture) {
 				f.addUnmeasuredMembers(cohortSize, memberError)
 				if isLate {
 					_ = f.Synchronize(t.Context()) // Nothing can show the error yet.

@@ -25,7 +25,7 @@ func TestLookupTimeIsSafeIfTheMembersOrTheSystemClockAreWithinTheAllowance(t *te
 		{-1450 * millisecond, -900 * millisecond}, {-1550 * millisecond, -allowance}, {-2800 * millisecond, -900 * millisecond},
 		{0, -1900 * millisecond}, {-allowance, -2900 * millisecond}, {-900 * millisecond, -1400 * millisecond}, {0, 0},
 	} {
-		runForEachVersion(t, test.localError, func(t *testing.T, f *fixture) {
+		runWithFixture(t, test.localError, func(t *testing.T, f *fixture) {
 			f.cohort.Members = f.cohort.Members[:7]
 			f.addUnmeasuredMembers(7, test.memberError)
 			f.requireSafeLookupTime(t, allowance/2)

@@ -71,7 +71,7 @@ type query struct {
 	clock  *Clock
 	ctx    context.Context
 	cancel context.CancelFunc
-	// isBounded selects rpc.GetBoundedTimestamp.
+	// isBounded selects rpc.GetBoundedTimestamp, which only members serve.
 	isBounded bool
 	// preferredCall, unless it is nil, replaces rpc.GetTimestamp for each signer that does not refuse it.
 	preferredCall TimestampCall
@@ -102,9 +102,6 @@ func (q *query) fetchReading(address netip.AddrPort, signer record.PublicKey) *r
 	if config.MemberKey != nil && signer == *config.MemberKey {
 		sentAt := q.clock.readInstant()
 		now, errorBound := q.clock.ReadBoundedTime()
-		if !q.isBounded {
-			now = q.clock.Now()
-		}
 		result := newReading(signer, sentAt, now.UnixMilli())
 		result.errorBound = errorBound
 		return &result

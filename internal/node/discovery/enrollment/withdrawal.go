@@ -54,16 +54,6 @@ func (c *Client) FindWithdrawal(ctx context.Context, topic record.TopicID, start
 
 func (c *Client) queryWithdrawal(ctx context.Context, authority epoch.Authority, request *message.FindWithdrawalRequest, minLedgerTime, knownAt int64) (none message.WriteHistory, _ error) {
 	response, err := rpc.FindWithdrawal.Call(ctx, c.config.Client, authority.Address, request)
-	// Under version 2, an authority can lack the method. Its ledger has then never run version 3, and holds no withdrawal.
-	if header := c.header.Load(); errors.Is(err, rpc.ErrUnavailable) && header != nil && header.ProtocolVersion < epoch.Version3 {
-		// A starting authority lacks every method, and adds GetTimestamp last.
-		if _, err := rpc.GetTimestamp.Call(ctx, c.config.Client, authority.Address, &message.TimestampRequest{}); err != nil {
-			return none, err
-		}
-		if response, err = rpc.FindWithdrawal.Call(ctx, c.config.Client, authority.Address, request); errors.Is(err, rpc.ErrUnavailable) {
-			return none, nil
-		}
-	}
 	if err != nil {
 		return none, err
 	}

@@ -37,7 +37,7 @@ func TestStartingAuthoritiesRuleOutNoWithdrawal(t *testing.T) {
 	}
 }
 
-func TestMissingMethodMeansNoWithdrawalOnlyUnderVersion2(t *testing.T) {
+func TestMissingMethodRulesOutNoWithdrawal(t *testing.T) {
 	genesis := newMockDirectory(t).genesis
 	network := muxNetwork{mux: rpc.NewMux(genesis.NetworkID())}
 	clock.Serve(network.mux, genesis.NetworkID(), getPeerKey(), time.Now)
@@ -45,9 +45,9 @@ func TestMissingMethodMeansNoWithdrawalOnlyUnderVersion2(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for version, isAnswered := range map[int]bool{epoch.MinProtocolVersion: true, epoch.Version3: false} {
+	for _, version := range []int{epoch.MinProtocolVersion, epoch.Version3} {
 		client.header.Store(&epoch.Header{ProtocolVersion: version})
-		if times, err := client.FindWithdrawal(t.Context(), record.TopicID{}, 0, 0); times.GetLatest() != 0 || (err == nil) != isAnswered {
+		if times, err := client.FindWithdrawal(t.Context(), record.TopicID{}, 0, 0); times.GetLatest() != 0 || !errors.Is(err, ErrNoQuorum) {
 			t.Errorf("version=%d: times=%+v, err=%v", version, times, err)
 		}
 	}

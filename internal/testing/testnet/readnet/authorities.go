@@ -118,9 +118,8 @@ func (n *Network) NewClockedSeeker(region int, access netem.AccessLink, clockErr
 	client := rpc.NewEndpointClient(endpoint, endpoint, n.Genesis.NetworkID())
 	verified := clock.New(clock.Config{
 		Network: n.Genesis.NetworkID(), Client: client, Now: func() time.Time { return time.Now().Add(clockError) }, IsLookupOnly: true,
-		GetAuthorities:     func() epoch.AuthoritySet { return n.Genesis.Authorities },
-		GetProtocolVersion: func() int { return epoch.ProtocolVersion },
-		ResolveCohort:      func(context.Context) (*epoch.Cohort, error) { return nil, resolver.ErrNotFound }, // These members serve no time.
+		GetAuthorities: func() epoch.AuthoritySet { return n.Genesis.Authorities },
+		ResolveCohort:  func(context.Context) (*epoch.Cohort, error) { return nil, resolver.ErrNotFound }, // These members serve no time.
 	})
 	n.t.Cleanup(verified.Close)
 	cache := resolver.New(resolver.Config{Genesis: n.Genesis, Now: verified.Now, Client: client, CheckClock: verified.Synchronize, IsLookupOnly: true})
