@@ -10,6 +10,7 @@ import (
 
 	"example.com/cohortnet/internal/authority"
 	"example.com/cohortnet/internal/network/request"
+	"example.com/cohortnet/internal/node/tuning"
 	"example.com/cohortnet/internal/testing/process"
 )
 
@@ -29,9 +30,9 @@ type authorityUsage struct {
 
 // startCPUMeter returns a function that reports the cores used since this call.
 func startCPUMeter() (getCores func() float64) {
-	startedAt, initial := time.Now(), process.MeasureCPUTime()
+	startedAt, initial := time.Now(), tuning.MeasureCPUTime()
 	return func() float64 {
-		return math.Round(100*(process.MeasureCPUTime()-initial).Seconds()/time.Since(startedAt).Seconds()) / 100
+		return math.Round(100*(tuning.MeasureCPUTime()-initial).Seconds()/time.Since(startedAt).Seconds()) / 100
 	}
 }
 

@@ -46,10 +46,6 @@ func TestImportsPointDownward(t *testing.T) {
 		if findLayer(importer) < 0 {
 			t.Errorf("package %s is in no layer", importer)
 		}
-		// The demo and devnet commands start test networks.
-		if importer == modulePath+"/internal/frontend/cli" {
-			continue
-		}
 		for _, imported := range imports {
 			if findLayer(imported) > findLayer(importer) {
 				t.Errorf("%s imports %s from a higher layer", importer, imported)

@@ -10,6 +10,7 @@ import (
 
 	"example.com/cohortnet/bench/compare/jsonfile"
 	"example.com/cohortnet/internal/network/request"
+	"example.com/cohortnet/internal/node/tuning"
 	"example.com/cohortnet/internal/testing/netem"
 	"example.com/cohortnet/internal/testing/process"
 )
@@ -92,7 +93,7 @@ func (w *worker) measureResources(ctx context.Context) error {
 	if err := w.sleepUntil(ctx, 0); err != nil {
 		return err
 	}
-	end, initialCPUTime := time.Duration(w.Scenario.Timing.Duration), process.MeasureCPUTime()
+	end, initialCPUTime := time.Duration(w.Scenario.Timing.Duration), tuning.MeasureCPUTime()
 	w.takeMaxSentBytes()
 	for start := time.Duration(0); start < end; start += egressWindow {
 		length := min(egressWindow, end-start)
@@ -101,7 +102,7 @@ func (w *worker) measureResources(ctx context.Context) error {
 		}
 		w.result.PeakEgressBytesPerSecond = max(w.result.PeakEgressBytesPerSecond, float64(w.takeMaxSentBytes())/length.Seconds())
 	}
-	w.result.CPUTime, w.result.MemoryBytes = process.MeasureCPUTime()-initialCPUTime, process.MeasureMemory()
+	w.result.CPUTime, w.result.MemoryBytes = tuning.MeasureCPUTime()-initialCPUTime, process.MeasureMemory()
 	return w.sleepUntil(ctx, end+lookupTimeout)
 }
 

@@ -43,7 +43,7 @@ itself is the provider, so the lease runs out unless --renew keeps the command r
 func (f *advertiseFlags) run(command *cobra.Command, service api.Service, topic string) error {
 	if command.Flags().Changed("lease") {
 		if f.lease <= 0 || f.lease%time.Second != 0 || f.lease/time.Second > math.MaxUint32 {
-			return newUsageError("--lease=%s, expected a positive whole number of seconds", f.lease)
+			return NewUsageError("--lease=%s, expected a positive whole number of seconds", f.lease)
 		}
 		f.advertisement.LeaseSeconds = new(uint32(f.lease / time.Second))
 	}

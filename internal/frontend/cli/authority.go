@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/cohortnet/internal/authority"
-	"example.com/cohortnet/internal/testing/process"
+	"example.com/cohortnet/internal/node/tuning"
 )
 
 // authorityFlags locates the files of an existing authority.
@@ -81,7 +81,7 @@ func (f *authorityRunFlags) run(command *cobra.Command) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, authority.Close()) }()
-	go process.TuneAuthorityRuntime(command.Context())
+	go tuning.TuneAuthorityRuntime(command.Context())
 	if f.metricsAddress == "" {
 		return authority.MonitorCohorts(command.Context(), nil)
 	}

@@ -68,7 +68,7 @@ func newApprovalCommand(action ledger.Action, argumentName, summary string, pars
 		for _, argument := range arguments {
 			proposal, err := parse(action, argument)
 			if err != nil {
-				return newUsageError("%w", err)
+				return NewUsageError("%w", err)
 			}
 			proposals = append(proposals, proposal)
 		}
@@ -88,7 +88,7 @@ func newReplaceCommand() *cobra.Command {
 			proposal.Successor, err = authority.LoadDescription(successorPath)
 		}
 		if err != nil {
-			return newUsageError("%w", err)
+			return NewUsageError("%w", err)
 		}
 		return approveProposals(command, dataDirectory, proposal)
 	}
@@ -106,24 +106,24 @@ func approveProposals(command *cobra.Command, dataDirectory string, proposals ..
 		return err
 	}
 	if err := state.CheckProposals(proposals); err != nil {
-		return newUsageError("%w", err)
+		return NewUsageError("%w", err)
 	}
-	var text textBuilder
+	var text TextBuilder
 	for _, proposal := range proposals {
 		// A proposal that is in force is saved too, because it withdraws a contrary approval.
 		if err := authority.SaveApproval(dataDirectory, proposal); err != nil {
 			return err
 		}
 		if state.IsInForce(&proposal) {
-			text.addLine("Nothing to change: %s", proposal)
+			text.AddLine("Nothing to change: %s", proposal)
 		} else {
-			text.addLine("Approved: %s (applies once %d of %d authorities approve)", proposal, state.Authorities.QuorumSize(), len(state.Authorities))
+			text.AddLine("Approved: %s (applies once %d of %d authorities approve)", proposal, state.Authorities.QuorumSize(), len(state.Authorities))
 		}
 	}
 	if state.Problem != "" {
-		text.addLine("Warning: %s", state.Problem)
+		text.AddLine("Warning: %s", state.Problem)
 	}
-	return text.writeTo(command.OutOrStdout())
+	return text.Print(command.OutOrStdout())
 }
 
 func newCancelCommand() *cobra.Command {

@@ -47,7 +47,7 @@ func (f *inviteFlags) run(command *cobra.Command) error {
 	authorities := config.Genesis.ListAuthorities(nil)
 	invitation, err := f.buildInvitation(config.Genesis)
 	if err != nil {
-		return newUsageError("%w", err)
+		return NewUsageError("%w", err)
 	}
 	invitation.AddSignature(config.Genesis.NetworkID(), config.Secret.DeriveSigningKey())
 	grant := &invitation.Grant

@@ -26,10 +26,10 @@ func (f *authorityAddressFlags) register(command *cobra.Command) {
 
 func (f *authorityAddressFlags) resolveAddresses() (addresses authority.Addresses, err error) {
 	if addresses.PeerHost, addresses.Peer, err = resolveNamedAddress(f.peerAddress); err != nil {
-		return addresses, newUsageError("address=%q: %w", f.peerAddress, err)
+		return addresses, NewUsageError("address=%q: %w", f.peerAddress, err)
 	}
 	if addresses.ConsensusHost, addresses.Consensus, err = resolveNamedAddress(cmp.Or(f.consensusAddress, f.peerAddress)); err != nil {
-		return addresses, newUsageError("consensus-address=%q: %w", f.consensusAddress, err)
+		return addresses, NewUsageError("consensus-address=%q: %w", f.consensusAddress, err)
 	}
 	return addresses, nil
 }
@@ -94,10 +94,10 @@ func newKeygenCommand() *cobra.Command {
 		if err := authority.SaveAuthority(dataDirectory, secret, description); err != nil {
 			return err
 		}
-		return output.writeResult(command, description, func(text *textBuilder) {
-			text.addRow("Key:", description.Key)
-			text.addRow("Public description:", authority.GetDescriptionPath(dataDirectory))
-			text.addLine("Back up %s and keep it private.", authority.SecretFileName)
+		return output.writeResult(command, description, func(text *TextBuilder) {
+			text.AddRow("Key:", description.Key)
+			text.AddRow("Public description:", authority.GetDescriptionPath(dataDirectory))
+			text.AddLine("Back up %s and keep it private.", authority.SecretFileName)
 		})
 	}
 	requireAuthorityDirectory(command, &dataDirectory)

@@ -26,7 +26,7 @@ func newAuthorityStatusCommand() *cobra.Command {
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		overview, err := authority.LoadOverview(dataDirectory)
 		if err == nil {
-			err = output.writeResult(command, overview, func(text *textBuilder) { formatOverview(text, overview) })
+			err = output.writeResult(command, overview, func(text *TextBuilder) { formatOverview(text, overview) })
 		}
 		if err == nil && overview.Problem != "" {
 			return errors.New(overview.Problem)
@@ -38,23 +38,23 @@ func newAuthorityStatusCommand() *cobra.Command {
 	return command
 }
 
-func formatOverview(text *textBuilder, o *authority.Overview) {
-	text.addRow("Key:", o.Key)
-	text.addRow("Epoch:", fmt.Sprintf("%d (generation %d, block %d)", o.Epoch, o.Generation, o.Height))
-	text.addRow("Peers:", fmt.Sprintf("%d admitted, %d on the roster", o.MemberCount, o.RosterSize))
-	text.addRow("Protocol version:", o.ProtocolVersion)
+func formatOverview(text *TextBuilder, o *authority.Overview) {
+	text.AddRow("Key:", o.Key)
+	text.AddRow("Epoch:", fmt.Sprintf("%d (generation %d, block %d)", o.Epoch, o.Generation, o.Height))
+	text.AddRow("Peers:", fmt.Sprintf("%d admitted, %d on the roster", o.MemberCount, o.RosterSize))
+	text.AddRow("Protocol version:", o.ProtocolVersion)
 	if o.Generation == 0 {
-		text.addRow("Cohorts:", fmt.Sprintf("none until the roster reaches min_roster_size=%d", o.Parameters.MinRosterSize))
+		text.AddRow("Cohorts:", fmt.Sprintf("none until the roster reaches min_roster_size=%d", o.Parameters.MinRosterSize))
 	} else {
-		text.addRow("Cohorts:", fmt.Sprintf("%s, with cohort_size=%d", formatCount(o.CohortSize, "seat"), o.Parameters.CohortSize))
+		text.AddRow("Cohorts:", fmt.Sprintf("%s, with cohort_size=%d", formatCount(o.CohortSize, "seat"), o.Parameters.CohortSize))
 	}
 	formatReachability(text, o.Reachability)
 	if excess := o.BannedProviderCount - epoch.MaxBannedKeyCount; excess > 0 {
-		text.addRow("Warning:", fmt.Sprintf("%d banned providers do not fit in the header and stay until their tickets expire", excess))
+		text.AddRow("Warning:", fmt.Sprintf("%d banned providers do not fit in the header and stay until their tickets expire", excess))
 	}
 	addHeading(text, "AUTHORITY", "ADDRESS")
 	for _, member := range o.Authorities {
-		text.addRow(member.Key, ledger.FormatAddress(member))
+		text.AddRow(member.Key, ledger.FormatAddress(member))
 	}
 	formatCohorts(text, o.Cohorts, o.Parameters.CohortCapacity)
 	formatParameters(text, &o.Parameters)
@@ -64,57 +64,57 @@ func formatOverview(text *textBuilder, o *authority.Overview) {
 		addHeading(text, "PENDING CHANGE", "VOTES", "OBJECTION")
 	}
 	for _, pending := range o.PendingApprovals {
-		text.addRow(pending.Change, fmt.Sprintf("%d of %d", len(pending.ApprovedBy), pending.QuorumSize), pending.Objection)
+		text.AddRow(pending.Change, fmt.Sprintf("%d of %d", len(pending.ApprovedBy), pending.QuorumSize), pending.Objection)
 	}
 }
 
-func formatReachability(text *textBuilder, r *authority.Reachability) {
+func formatReachability(text *TextBuilder, r *authority.Reachability) {
 	if r == nil {
 		return
 	}
-	text.addRow("Reachable:", fmt.Sprintf("%s of the hosts; expected %s of the honest ones, and %s liars",
+	text.AddRow("Reachable:", fmt.Sprintf("%s of the hosts; expected %s of the honest ones, and %s liars",
 		formatShare(r.MeasuredShare), formatShare(r.AssumedShare), formatShare(r.LiarShare)))
 	if r.Warning != "" {
-		text.addRow("Warning:", r.Warning)
+		text.AddRow("Warning:", r.Warning)
 	}
 }
 
-func formatCohorts(text *textBuilder, cohorts []authority.Cohort, capacity int) {
+func formatCohorts(text *TextBuilder, cohorts []authority.Cohort, capacity int) {
 	if len(cohorts) > 0 {
 		addHeading(text, "COHORT", "LOOKUP", "CERTIFICATE AGE", "RECORDS", "LOAD", "SPARE VOTES")
 	}
 	for _, cohort := range cohorts {
-		text.addRow(cohort.Index, cohort.Status, fmt.Sprintf("%.1f s", float64(cohort.AgeMilliseconds)/1000), cohort.RecordCount,
+		text.AddRow(cohort.Index, cohort.Status, fmt.Sprintf("%.1f s", float64(cohort.AgeMilliseconds)/1000), cohort.RecordCount,
 			fmt.Sprintf("%d of %d units", cohort.LoadUnits, capacity), fmt.Sprintf("%d of %s", cohort.SpareVoteCount, formatCount(cohort.SeatCount, "seat")))
 	}
 }
 
-func addHeading(text *textBuilder, cells ...any) {
-	text.addRow()
-	text.addRow(cells...)
+func addHeading(text *TextBuilder, cells ...any) {
+	text.AddRow()
+	text.AddRow(cells...)
 }
 
-func formatParameters(text *textBuilder, parameters *epoch.Parameters) {
+func formatParameters(text *TextBuilder, parameters *epoch.Parameters) {
 	var values map[string]json.RawMessage
 	encoded, _ := json.Marshal(parameters) // integers and booleans always convert
 	_ = json.Unmarshal(encoded, &values)
 	addHeading(text, "PARAMETER", "VALUE")
 	for _, name := range slices.Sorted(maps.Keys(values)) {
-		text.addRow(name, string(values[name]))
+		text.AddRow(name, string(values[name]))
 	}
 }
 
-func formatCensus(text *textBuilder, census *ledger.Census) {
+func formatCensus(text *TextBuilder, census *ledger.Census) {
 	addHeading(text, "NEWEST VERSION", "ROSTER")
 	for _, version := range slices.Sorted(maps.Keys(census.Versions)) {
-		text.addRow(version, census.Versions[version])
+		text.AddRow(version, census.Versions[version])
 	}
 	addGroups := func(heading string, groups []ledger.KeyGroup) {
 		if len(groups) > 0 {
 			addHeading(text, heading, "KEYS", "NEW IN 1 H", "ROSTER", "TICKETS")
 		}
 		for _, group := range groups {
-			text.addRow(group.ID, group.KeyCount, group.NewKeyCount, group.RosterSize, group.TicketCount)
+			text.AddRow(group.ID, group.KeyCount, group.NewKeyCount, group.RosterSize, group.TicketCount)
 		}
 	}
 	addGroups("NETWORK", census.Networks)
@@ -122,17 +122,17 @@ func formatCensus(text *textBuilder, census *ledger.Census) {
 	addGroups("INVITATION", census.Invitations)
 }
 
-func formatBans(text *textBuilder, policy *ledger.Policy) {
+func formatBans(text *TextBuilder, policy *ledger.Policy) {
 	if len(policy.BannedKeys)+len(policy.BannedSubnets)+len(policy.RevokedInvitations) == 0 {
 		return
 	}
 	addHeading(text, "BANNED", "ID")
 	for _, subnet := range policy.BannedSubnets {
-		text.addRow("subnet", subnet)
+		text.AddRow("subnet", subnet)
 	}
 	addKeys := func(kind string, keys map[record.PublicKey]bool) {
 		for _, key := range slices.SortedFunc(maps.Keys(keys), func(a, b record.PublicKey) int { return slices.Compare(a[:], b[:]) }) {
-			text.addRow(kind, key)
+			text.AddRow(kind, key)
 		}
 	}
 	addKeys("key", policy.BannedKeys)

@@ -111,14 +111,14 @@ func applySetting(flags *pflag.FlagSet, flag *pflag.Flag, value any, baseDirecto
 
 // printSettings prints the flags that the command line or the config file has set.
 func printSettings(command *cobra.Command, network fmt.Stringer) error {
-	var text textBuilder
-	text.addRow("network", network)
+	var text TextBuilder
+	text.AddRow("network", network)
 	command.Flags().Visit(func(flag *pflag.Flag) {
 		if flag.Name == "invitation" || flag.Name == "relay" {
-			text.addRow(flag.Name, "(redacted)")
+			text.AddRow(flag.Name, "(redacted)")
 		} else {
-			text.addRow(flag.Name, flag.Value)
+			text.AddRow(flag.Name, flag.Value)
 		}
 	})
-	return text.writeTo(command.OutOrStdout())
+	return text.Print(command.OutOrStdout())
 }

@@ -97,7 +97,7 @@ func (f *clientFlags) registerIdentity(command *cobra.Command) {
 func (f *clientFlags) runRemote(command *cobra.Command, run serviceFunc) error {
 	for _, name := range []string{"bootstrap", "dir", "invitation", "relay", "renew"} {
 		if command.Flags().Changed(name) {
-			return newUsageError("--%s requires --genesis", name)
+			return NewUsageError("--%s requires --genesis", name)
 		}
 	}
 	token, err := readToken(f.tokenPath)
@@ -124,7 +124,7 @@ func (f *clientFlags) runStandalone(command *cobra.Command, run serviceFunc) err
 		return err
 	}
 	if f.requiresIdentity && !node.HasIdentity(f.standalone.Directory) {
-		return newUsageError("directory=%s has no provider key; pass the provider's data directory as --dir, or its node as --api", f.standalone.Directory)
+		return NewUsageError("directory=%s has no provider key; pass the provider's data directory as --dir, or its node as --api", f.standalone.Directory)
 	}
 	standalone, err := startPeer(f.standalone)
 	if err != nil {
@@ -132,7 +132,7 @@ func (f *clientFlags) runStandalone(command *cobra.Command, run serviceFunc) err
 	}
 	// A slow resolver would take the whole timeout of a lookup. A command with --timeout retries until then.
 	if !command.Flags().Changed("timeout") {
-		stopProgress := startProgress(command, func() string { return "waiting for the DNS to resolve the authorities' names" })
+		stopProgress := StartProgress(command, func() string { return "waiting for the DNS to resolve the authorities' names" })
 		standalone.WaitForRoute(command.Context())
 		stopProgress()
 	}
@@ -145,17 +145,17 @@ func readToken(path string) (string, error) {
 		value := os.Getenv(tokenVariable)
 		token := strings.TrimSpace(value)
 		if value != "" && (token == "" || strings.ContainsFunc(token, unicode.IsControl)) {
-			return "", newUsageError("$%s must contain one line of text", tokenVariable)
+			return "", NewUsageError("$%s must contain one line of text", tokenVariable)
 		}
 		return token, nil
 	}
 	contents, err := storage.ReadLimitedFile(path, maxSettingsSize)
 	if err != nil {
-		return "", newUsageError("read api-token-file: %w", err)
+		return "", NewUsageError("read api-token-file: %w", err)
 	}
 	token := bytes.TrimSpace(bytes.TrimPrefix(contents, []byte("\ufeff")))
 	if len(token) == 0 || bytes.ContainsFunc(token, func(character rune) bool { return character < '!' || character > '~' }) {
-		return "", newUsageError("api-token-file=%s must contain one word of ASCII text", path)
+		return "", NewUsageError("api-token-file=%s must contain one word of ASCII text", path)
 	}
 	return string(token), nil
 }

@@ -16,13 +16,13 @@ func newDoctorCommand() *cobra.Command {
 		Short: "Check the network, the admission and this host, and suggest a fix for each failure",
 		Args:  cobra.NoArgs,
 	}, func(command *cobra.Command, service api.Service) error {
-		stopProgress := startProgress(command, func() string { return "waiting for peers to answer" })
+		stopProgress := StartProgress(command, func() string { return "waiting for peers to answer" })
 		report, err := service.RunChecks(command.Context())
 		stopProgress()
 		if err != nil {
 			return err
 		}
-		if err := f.writeResult(command, report, func(text *textBuilder) { formatChecks(text, report.Checks) }); err != nil {
+		if err := f.writeResult(command, report, func(text *TextBuilder) { formatChecks(text, report.Checks) }); err != nil {
 			return err
 		}
 		if slices.ContainsFunc(report.Checks, func(check api.Check) bool { return check.Outcome == api.OutcomeFailed }) {
@@ -32,11 +32,11 @@ func newDoctorCommand() *cobra.Command {
 	})
 }
 
-func formatChecks(text *textBuilder, checks []api.Check) {
+func formatChecks(text *TextBuilder, checks []api.Check) {
 	for _, check := range checks {
-		text.addRow(check.Outcome, check.Name, check.Detail)
+		text.AddRow(check.Outcome, check.Name, check.Detail)
 		if check.Fix != "" {
-			text.addRow("", "", "Fix: "+check.Fix)
+			text.AddRow("", "", "Fix: "+check.Fix)
 		}
 	}
 }

@@ -74,7 +74,7 @@ func readDocument(path string) (*proof.Document, error) {
 	if errors.Is(err, codec.ErrMalformed) {
 		return nil, err
 	} else if err != nil {
-		return nil, newUsageError("%w", err)
+		return nil, NewUsageError("%w", err)
 	}
 	document, err := proof.Parse(data)
 	if err != nil {

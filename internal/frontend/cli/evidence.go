@@ -63,13 +63,13 @@ func inspectEvidence(genesisPath, reportPath string) (*evidenceResult, error) {
 	return result, nil
 }
 
-func (r *evidenceResult) formatText(text *textBuilder) {
-	text.addRow("Signed by:", r.PeerID)
-	text.addRow("Cohort:", r.Cohort)
-	text.addRow("Reported reason:", r.ReportedReason)
+func (r *evidenceResult) formatText(text *TextBuilder) {
+	text.AddRow("Signed by:", r.PeerID)
+	text.AddRow("Cohort:", r.Cohort)
+	text.AddRow("Reported reason:", r.ReportedReason)
 	if r.Message == nil {
-		text.addLine("The signed message is malformed.")
+		text.AddLine("The signed message is malformed.")
 	} else {
-		text.addLine("The reason is not checked. --json prints the signed message.")
+		text.AddLine("The reason is not checked. --json prints the signed message.")
 	}
 }

@@ -32,8 +32,8 @@ type exitError struct {
 func (e *exitError) Error() string { return e.cause.Error() }
 func (e *exitError) Unwrap() error { return e.cause }
 
-// newUsageError returns an error about the command line, which exits with exitUsage.
-func newUsageError(format string, arguments ...any) error {
+// NewUsageError returns an error about the command line, which exits with exitUsage.
+func NewUsageError(format string, arguments ...any) error {
 	return &exitError{code: exitUsage, cause: fmt.Errorf(format, arguments...)}
 }
 
@@ -106,7 +106,7 @@ func newParentCommand(name, summary string, children ...*cobra.Command) *cobra.C
 		Use:   name,
 		Short: summary,
 		Args:  cobra.NoArgs,
-		RunE:  func(*cobra.Command, []string) error { return newUsageError("%s requires a subcommand", name) },
+		RunE:  func(*cobra.Command, []string) error { return NewUsageError("%s requires a subcommand", name) },
 	}
 	parent.AddCommand(children...)
 	return parent

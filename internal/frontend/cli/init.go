@@ -63,7 +63,7 @@ so liars get a larger share of the seats than of the hosts, and cohorts must be 
 	flags.StringVar(&f.name, "name", "cohortnet", "network name")
 	flags.StringArrayVar(&f.descriptionPaths, "authority", nil, "an authority's public authority.json `file` (repeatable)")
 	flags.IntVar(&f.authorityCount, "authority-count", 4, "number of loopback authorities to create")
-	flags.Var((*fractionValue)(&f.liarShare), "liar-share", "share of lying hosts to survive, which determines cohort_size")
+	flags.Var((*FractionValue)(&f.liarShare), "liar-share", "share of lying hosts to survive, which determines cohort_size")
 	registerReachableShare(command, &f.reachableShare)
 	flags.StringArrayVar(&f.assignments, "set", nil, "genesis parameter as `name=value`, such as cohort_size=16 (repeatable)")
 	command.MarkFlagsMutuallyExclusive("authority", "authority-count")
@@ -79,7 +79,7 @@ func (f *initFlags) run(command *cobra.Command) error {
 	f.hasReachableShare = command.Flags().Changed("reachable-share")
 	genesis, secrets, err := f.buildGenesis()
 	if err != nil {
-		return newUsageError("%w", err)
+		return NewUsageError("%w", err)
 	}
 	authorities := epoch.AuthoritySet(genesis.Authorities)
 	result.Network, result.MinRosterSize = genesis.NetworkID().String(), genesis.Parameters.MinRosterSize
@@ -87,7 +87,7 @@ func (f *initFlags) run(command *cobra.Command) error {
 	model := f.getRiskModel(&genesis.Parameters)
 	result.Cohort.SeatLiarShare = model.LiarShare
 	if result.Cohort.CohortRisk, err = model.ComputeRisk(genesis.Parameters.CohortSize); err != nil {
-		return newUsageError("%w", err)
+		return NewUsageError("%w", err)
 	}
 	if err := (storage.OS{}).MkdirAll(f.outputDirectory); err != nil {
 		return err
@@ -192,23 +192,23 @@ func (f *initFlags) getRiskModel(parameters *epoch.Parameters) risk.Cohorts {
 	return model.ApplyReachability(f.reachableShare)
 }
 
-func (r *initResult) formatText(text *textBuilder) {
-	text.addRow("Genesis:", r.GenesisPath)
+func (r *initResult) formatText(text *TextBuilder) {
+	text.AddRow("Genesis:", r.GenesisPath)
 	if r.SizingPath != "" {
-		text.addRow("Sizing:", r.SizingPath+"; each authority keeps it beside its genesis file")
+		text.AddRow("Sizing:", r.SizingPath+"; each authority keeps it beside its genesis file")
 	}
-	text.addRow("Network:", r.Network)
-	text.addRow("Authorities:", fmt.Sprintf("%d, of which %d may fail or lie", r.AuthorityCount, r.FaultyAuthorityLimit))
-	text.addRow("Cohorts:", fmt.Sprintf("%d seats, quorum %d; formed once %d hosts are reachable", r.Cohort.Size, r.Cohort.QuorumSize, r.MinRosterSize))
-	text.addRow("Stall risk:", fmt.Sprintf("%s if %s of the reachable hosts lie", formatProbability(r.Cohort.AnyStallProbability, "epochs"), formatShare(r.Cohort.SeatLiarShare)))
+	text.AddRow("Network:", r.Network)
+	text.AddRow("Authorities:", fmt.Sprintf("%d, of which %d may fail or lie", r.AuthorityCount, r.FaultyAuthorityLimit))
+	text.AddRow("Cohorts:", fmt.Sprintf("%d seats, quorum %d; formed once %d hosts are reachable", r.Cohort.Size, r.Cohort.QuorumSize, r.MinRosterSize))
+	text.AddRow("Stall risk:", fmt.Sprintf("%s if %s of the reachable hosts lie", formatProbability(r.Cohort.AnyStallProbability, "epochs"), formatShare(r.Cohort.SeatLiarShare)))
 	if r.MinRosterSize < r.Cohort.Size {
-		text.addRow("At launch:", fmt.Sprintf("%s; the risk above applies from %d hosts", formatCohortSize(r.MinRosterSize), r.Cohort.Size))
+		text.AddRow("At launch:", fmt.Sprintf("%s; the risk above applies from %d hosts", formatCohortSize(r.MinRosterSize), r.Cohort.Size))
 	}
 	if len(r.AuthorityDirectories) > 0 {
-		text.addLine("")
-		text.addLine("Start the authorities:")
+		text.AddLine("")
+		text.AddLine("Start the authorities:")
 	}
 	for _, path := range r.AuthorityDirectories {
-		text.addLine("  cohortnet authority --genesis %q --dir %q", r.GenesisPath, path)
+		text.AddLine("  cohortnet authority --genesis %q --dir %q", r.GenesisPath, path)
 	}
 }

@@ -64,7 +64,7 @@ func TestPrivateNetworkNeedsNoReachableShare(t *testing.T) {
 }
 
 func TestStatusShowsTheReachableShare(t *testing.T) {
-	var text textBuilder
+	var text TextBuilder
 	formatReachability(&text, &authority.Reachability{AssumedShare: 0.9, MeasuredShare: 0.5, Warning: "too few"})
 	for _, expected := range []string{"50% of the hosts", "90% of the honest", "too few"} {
 		if !strings.Contains(text.buffer.String(), expected) {

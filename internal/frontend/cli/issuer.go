@@ -47,20 +47,20 @@ func newEndorseCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if lifetime <= 0 {
-				return newUsageError("--valid-for=%s, expected a positive duration", lifetime)
+				return NewUsageError("--valid-for=%s, expected a positive duration", lifetime)
 			}
 			provider, providerErr := record.ParsePublicKey(arguments[0])
 			genesis, genesisErr := loadGenesis(genesisPath)
 			key, keyErr := readIssuerKey(keyPath)
 			if err := errors.Join(providerErr, genesisErr, keyErr); err != nil {
-				return newUsageError("%w", err)
+				return NewUsageError("%w", err)
 			}
 			endorsement := record.Endorse(key, genesis.NetworkID(), provider, time.Now().Add(lifetime).UnixMilli())
 			if command.Flags().Changed("operator") {
 				var err error
 				endorsement, err = record.EndorseOperator(key, genesis.NetworkID(), provider, endorsement.ExpiresAt, operator)
 				if err = cmp.Or(err, record.CheckSpelling("operator", operator)); err != nil {
-					return newUsageError("--operator: %w", err)
+					return NewUsageError("--operator: %w", err)
 				}
 			}
 			text, err := endorsement.MarshalText()

@@ -36,7 +36,7 @@ func (f *listFlags) run(command *cobra.Command, service api.Service, topic strin
 	if err != nil {
 		return err
 	}
-	if err := f.writeResult(command, result, func(text *textBuilder) { formatResult(text, result) }); err != nil {
+	if err := f.writeResult(command, result, func(text *TextBuilder) { formatResult(text, result) }); err != nil {
 		return err
 	}
 	return checkCompleteness(&result.Topic)
@@ -48,7 +48,7 @@ func (f *listFlags) fetchProviders(command *cobra.Command, service api.Service, 
 		return service.FindProvider(command.Context(), topic, f.providerID)
 	}
 	var providerCount atomic.Int64
-	defer startProgress(command, func() string { return fmt.Sprintf("%d providers verified", providerCount.Load()) })()
+	defer StartProgress(command, func() string { return fmt.Sprintf("%d providers verified", providerCount.Load()) })()
 	listing, err := service.List(command.Context(), topic, f.query)
 	if err != nil {
 		return nil, err

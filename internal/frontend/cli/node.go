@@ -22,8 +22,8 @@ import (
 	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/socketowner"
 	"example.com/cohortnet/internal/node"
+	"example.com/cohortnet/internal/node/tuning"
 	"example.com/cohortnet/internal/storage"
-	"example.com/cohortnet/internal/testing/process"
 )
 
 const (
@@ -83,7 +83,7 @@ func (f *nodeFlags) run(command *cobra.Command) error {
 			err = node.CheckConfig(f.peer)
 		}
 		if err != nil {
-			return newUsageError("%w", err)
+			return NewUsageError("%w", err)
 		}
 		return printSettings(command, f.peer.Genesis.NetworkID())
 	}
@@ -113,7 +113,7 @@ func (f *nodeFlags) completeConfig(command *cobra.Command) (err error) {
 	for _, name := range f.writerNames {
 		userID, err := findUserID(name)
 		if err != nil {
-			return newUsageError("api-writer=%q: %w", name, err)
+			return NewUsageError("api-writer=%q: %w", name, err)
 		}
 		f.server.WriterUserIDs = append(f.server.WriterUserIDs, userID)
 	}
@@ -123,10 +123,10 @@ func (f *nodeFlags) completeConfig(command *cobra.Command) (err error) {
 			return classifySettingError(fmt.Errorf("api-listen=%q: %w", f.apiAddress, err))
 		}
 		if err := f.server.Validate(address); err != nil {
-			return newUsageError("%w; see --api-token-file", err)
+			return NewUsageError("%w; see --api-token-file", err)
 		}
 		if err := f.server.CheckAllowedHosts(); err != nil && f.checksOnly {
-			return newUsageError("%w; see --api-allowed-host", err)
+			return NewUsageError("%w; see --api-allowed-host", err)
 		} else if err != nil {
 			f.peer.Logger.Warn("a value of api-allowed-host has no effect", "error", err)
 		}
@@ -166,7 +166,7 @@ func (f *nodeFlags) serve(ctx context.Context, node *node.Peer) error {
 		return nil
 	})
 	services.Go(func() error {
-		process.TuneNodeRuntime(ctx)
+		tuning.TuneNodeRuntime(ctx)
 		return nil
 	})
 	if f.apiAddress != "" {

@@ -30,7 +30,7 @@ func (f *outputFlags) register(command *cobra.Command) {
 }
 
 // writeResult prints the one result of command. No failure object follows it.
-func (f *outputFlags) writeResult(command *cobra.Command, value any, format func(*textBuilder)) error {
+func (f *outputFlags) writeResult(command *cobra.Command, value any, format func(*TextBuilder)) error {
 	command.Annotations = map[string]string{resultAnnotation: ""}
 	return f.writeValue(command, value, format)
 }
@@ -48,24 +48,25 @@ func writeFailure(command *cobra.Command, arguments []string, failure *api.Error
 }
 
 // writeValue prints value as one line of JSON, or else the text that format builds.
-func (f *outputFlags) writeValue(command *cobra.Command, value any, format func(*textBuilder)) error {
+func (f *outputFlags) writeValue(command *cobra.Command, value any, format func(*TextBuilder)) error {
 	if f.isJSON {
 		return json.NewEncoder(command.OutOrStdout()).Encode(value)
 	}
-	var text textBuilder
+	var text TextBuilder
 	format(&text)
-	return text.writeTo(command.OutOrStdout())
+	return text.Print(command.OutOrStdout())
 }
 
-// textBuilder collects lines and table rows. It escapes all values, which can come from any peer.
-type textBuilder struct{ buffer strings.Builder }
+// TextBuilder collects lines and table rows. It escapes all values, which can come from any peer.
+type TextBuilder struct{ buffer strings.Builder }
 
-func (t *textBuilder) addLine(format string, arguments ...any) {
-	t.addRow(fmt.Sprintf(format, arguments...))
+// AddLine appends one formatted line.
+func (t *TextBuilder) AddLine(format string, arguments ...any) {
+	t.AddRow(fmt.Sprintf(format, arguments...))
 }
 
-// addRow appends cells that are aligned with those of adjacent rows.
-func (t *textBuilder) addRow(cells ...any) {
+// AddRow appends cells that are aligned with those of adjacent rows.
+func (t *TextBuilder) AddRow(cells ...any) {
 	escaped := make([]string, len(cells))
 	for i, cell := range cells {
 		escaped[i] = escapeText(fmt.Sprint(cell))
@@ -73,7 +74,8 @@ func (t *textBuilder) addRow(cells ...any) {
 	t.buffer.WriteString(strings.Join(escaped, "\t") + "\n")
 }
 
-func (t *textBuilder) writeTo(output io.Writer) error {
+// Print writes the aligned text to output.
+func (t *TextBuilder) Print(output io.Writer) error {
 	const cellPadding = 2
 	var aligned bytes.Buffer // tabwriter writes each cell and each padding separately
 	table := tabwriter.NewWriter(&aligned, 0, 0, cellPadding, ' ', 0)

@@ -23,7 +23,7 @@ func requireGenesisFlag(command *cobra.Command, path *string) {
 func loadGenesis(path string) (*epoch.Genesis, error) {
 	genesis, err := node.LoadGenesis(path)
 	if err != nil {
-		return nil, newUsageError("%w", err)
+		return nil, NewUsageError("%w", err)
 	}
 	return genesis, nil
 }
@@ -41,7 +41,7 @@ func loadPeerConfig(command *cobra.Command, genesisPath string, config *node.Con
 	}
 	userDirectory, err := os.UserConfigDir()
 	if err != nil {
-		return newUsageError("--dir is required: %w", err)
+		return NewUsageError("--dir is required: %w", err)
 	}
 	config.Directory = filepath.Join(userDirectory, "cohortnet", config.Genesis.NetworkID().String()[:16])
 	return nil
@@ -65,5 +65,5 @@ func classifySettingError(err error) error {
 	if dnsErr, isDNSError := errors.AsType[*net.DNSError](err); isSocketError || isDNSError && !dnsErr.IsNotFound {
 		return err
 	}
-	return newUsageError("%w", err)
+	return NewUsageError("%w", err)
 }

@@ -11,9 +11,9 @@ import (
 // progressInterval is longer than most operations, which therefore print no progress.
 const progressInterval = 2 * time.Second
 
-// startProgress prints the result of describe to standard error every progressInterval, until
+// StartProgress prints the result of describe to standard error every progressInterval, until
 // stop is called. describe runs on another goroutine.
-func startProgress(command *cobra.Command, describe func() string) (stop func()) {
+func StartProgress(command *cobra.Command, describe func() string) (stop func()) {
 	ctx, cancel := context.WithCancel(command.Context())
 	var reporter sync.WaitGroup
 	reporter.Go(func() {

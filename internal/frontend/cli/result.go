@@ -10,22 +10,22 @@ import (
 	"example.com/cohortnet/internal/frontend/api"
 )
 
-func formatProviders(text *textBuilder, heading string, providers []api.Provider) {
+func formatProviders(text *TextBuilder, heading string, providers []api.Provider) {
 	if len(providers) == 0 {
 		return
 	}
-	text.addRow(heading, "SHARD", "CAPACITY", "EXPIRES", "ADDRESSES", "TAGS")
+	text.AddRow(heading, "SHARD", "CAPACITY", "EXPIRES", "ADDRESSES", "TAGS")
 	for _, provider := range providers {
-		text.addRow(provider.ProviderID, formatPrefix(provider.Shard), provider.Capacity,
+		text.AddRow(provider.ProviderID, formatPrefix(provider.Shard), provider.Capacity,
 			formatTime(provider.ExpiresAt), formatList(provider.Addresses), formatList(provider.Tags))
 	}
-	text.addRow()
+	text.AddRow()
 }
 
-func formatResult(text *textBuilder, result *api.Result) {
+func formatResult(text *TextBuilder, result *api.Result) {
 	formatProviders(text, "PROVIDER", result.Providers)
 	formatProviders(text, "RESERVE", result.Reserves)
-	text.addLine("%s: %d of %s", result.Status, len(result.Providers), formatSnapshot(&result.Topic))
+	text.AddLine("%s: %d of %s", result.Status, len(result.Providers), formatSnapshot(&result.Topic))
 }
 
 func formatSnapshot(topic *api.Topic) string {

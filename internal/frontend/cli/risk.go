@@ -32,16 +32,16 @@ func newQuorumRiskCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return flags.writeResult(command, result, func(text *textBuilder) {
-				text.addRow("Quorum size:", result.Size)
-				text.addRow("Captured by:", fmt.Sprintf("%d or more attackers", result.CaptureCount))
-				text.addRow("Capture probability:", formatProbability(result.CaptureProbability, "draws"))
+			return flags.writeResult(command, result, func(text *TextBuilder) {
+				text.AddRow("Quorum size:", result.Size)
+				text.AddRow("Captured by:", fmt.Sprintf("%d or more attackers", result.CaptureCount))
+				text.AddRow("Capture probability:", formatProbability(result.CaptureProbability, "draws"))
 			})
 		},
 	}
 	flags.register(command)
-	command.Flags().Var((*fractionValue)(&model.AttackerShare), "attacker-share", "share of the providers that the attacker controls")
-	command.Flags().Var((*fractionValue)(&model.CaptureShare), "capture-share", "share of the seats that captures the quorum")
+	command.Flags().Var((*FractionValue)(&model.AttackerShare), "attacker-share", "share of the providers that the attacker controls")
+	command.Flags().Var((*FractionValue)(&model.CaptureShare), "capture-share", "share of the seats that captures the quorum")
 	command.Flags().IntVar(&model.Population, "population", 0, "number of providers (default unbounded)")
 	return command
 }
@@ -69,23 +69,23 @@ func newCohortRiskCommand() *cobra.Command {
 				return fmt.Errorf("with liars on %s of the reachable hosts: %w", formatShare(roster.LiarShare), err)
 			}
 			result := rosterRisk{cohort, roster.LiarShare}
-			return flags.writeResult(command, result, func(text *textBuilder) {
-				text.addRow("Liars' share of the seats:", formatShare(result.SeatLiarShare))
-				text.addRow("Cohort size:", result.Size)
-				text.addRow("Quorum size:", result.QuorumSize)
-				text.addRow("A third or more lie:", formatProbability(result.OverLimitProbability, "cohorts"))
-				text.addRow("Liars can forge:", formatProbability(result.ForgeProbability, "cohorts"))
-				text.addRow("Liars can stall:", formatProbability(result.StallProbability, "cohorts"))
-				text.addRow("Liars can stall any cohort:", formatProbability(result.AnyStallProbability, "epochs"))
+			return flags.writeResult(command, result, func(text *TextBuilder) {
+				text.AddRow("Liars' share of the seats:", formatShare(result.SeatLiarShare))
+				text.AddRow("Cohort size:", result.Size)
+				text.AddRow("Quorum size:", result.QuorumSize)
+				text.AddRow("A third or more lie:", formatProbability(result.OverLimitProbability, "cohorts"))
+				text.AddRow("Liars can forge:", formatProbability(result.ForgeProbability, "cohorts"))
+				text.AddRow("Liars can stall:", formatProbability(result.StallProbability, "cohorts"))
+				text.AddRow("Liars can stall any cohort:", formatProbability(result.AnyStallProbability, "epochs"))
 			})
 		},
 	}
 	flags.register(command)
-	command.Flags().Var((*fractionValue)(&model.LiarShare), "liar-share", "share of the hosts that lie")
+	command.Flags().Var((*FractionValue)(&model.LiarShare), "liar-share", "share of the hosts that lie")
 	registerReachableShare(command, &reachableShare)
 	command.Flags().IntVar(&hostCount, "host-count", 0, "number of hosts; a cohort has no more seats than are reachable (default unbounded)")
 	command.MarkFlagsMutuallyExclusive("host-count", "max-risk")
-	command.Flags().Var((*fractionValue)(&model.OfflineShare), "offline-share", "share of the honest members that are offline")
+	command.Flags().Var((*FractionValue)(&model.OfflineShare), "offline-share", "share of the honest members that are offline")
 	command.Flags().IntVar(&model.Count, "cohort-count", model.Count, "number of cohorts")
 	return command
 }
@@ -98,7 +98,7 @@ type rosterRisk struct {
 
 func registerReachableShare(command *cobra.Command, share *float64) {
 	*share = 1
-	command.Flags().Var((*fractionValue)(share), "reachable-share", "share of the honest hosts that peers can reach; the others hold no seat, and liars are always reachable")
+	command.Flags().Var((*FractionValue)(share), "reachable-share", "share of the honest hosts that peers can reach; the others hold no seat, and liars are always reachable")
 }
 
 func formatShare(share float64) string { return fmt.Sprintf("%.3g%%", 100*share) }
@@ -113,7 +113,7 @@ type riskFlags struct {
 func (f *riskFlags) register(command *cobra.Command) {
 	f.outputFlags.register(command)
 	command.Flags().IntVar(&f.size, "size", 0, "compute the risk of this size")
-	command.Flags().Var((*fractionValue)(&f.maxProbability), "max-risk", "find the smallest size with at most this risk")
+	command.Flags().Var((*FractionValue)(&f.maxProbability), "max-risk", "find the smallest size with at most this risk")
 	command.MarkFlagsOneRequired("size", "max-risk")
 	command.MarkFlagsMutuallyExclusive("size", "max-risk")
 }
@@ -125,7 +125,7 @@ func evaluateRisk[Risk any](command *cobra.Command, flags *riskFlags, computeRis
 		result, err = findSize(flags.maxProbability)
 	}
 	if errors.Is(err, risk.ErrInvalidArgument) {
-		err = newUsageError("%w", err)
+		err = NewUsageError("%w", err)
 	}
 	return result, err
 }
@@ -137,13 +137,16 @@ func formatProbability(probability float64, trialName string) string {
 	return fmt.Sprintf("%.3g (1 in %.0f %s)", probability, 1/probability, trialName)
 }
 
-// fractionValue is a flag between 0 and 1 that can be written as 0.2, 1/5 or 20%.
-type fractionValue float64
+// FractionValue is a flag between 0 and 1 that can be written as 0.2, 1/5 or 20%.
+type FractionValue float64
 
-func (f *fractionValue) Type() string   { return "fraction" }
-func (f *fractionValue) String() string { return strconv.FormatFloat(float64(*f), 'g', 4, 64) }
+// Type implements pflag.Value.
+func (f *FractionValue) Type() string { return "fraction" }
 
-func (f *fractionValue) Set(text string) error {
+func (f *FractionValue) String() string { return strconv.FormatFloat(float64(*f), 'g', 4, 64) }
+
+// Set implements pflag.Value.
+func (f *FractionValue) Set(text string) error {
 	number, isPercentage := strings.CutSuffix(text, "%")
 	fraction, ok := new(big.Rat).SetString(strings.TrimSpace(number))
 	if ok && isPercentage {
@@ -153,6 +156,6 @@ func (f *fractionValue) Set(text string) error {
 		return errors.New("expected a fraction from 0 to 1, such as 0.2, 1/5 or 20%")
 	}
 	value, _ := fraction.Float64()
-	*f = fractionValue(value)
+	*f = FractionValue(value)
 	return nil
 }

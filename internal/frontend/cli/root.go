@@ -9,15 +9,14 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// NewRootCommand returns the cohortnet command tree.
-func NewRootCommand() *cobra.Command {
+// NewRootCommand returns the cohortnet command tree. The program supplies localNetworkCommands, because they start test networks.
+func NewRootCommand(localNetworkCommands ...*cobra.Command) *cobra.Command {
 	root := &cobra.Command{
 		Use:     "cohortnet",
 		Short:   "Advertise providers and draw fair, verified samples of them",
 		Version: getVersion(),
 	}
-	addCommandGroup(root, "Local networks:", newDemoCommand(), newDevnetCommand())
-	root.AddCommand(newDevnetWorkerCommand())
+	addCommandGroup(root, "Local networks:", localNetworkCommands...)
 
 	addCommandGroup(root, "Topics:",
 		newAdvertiseCommand(), newWithdrawCommand(), newSampleCommand(), newListCommand(), newWatchCommand(), newTopicCommand())

@@ -64,7 +64,7 @@ func (f *sampleFlags) run(command *cobra.Command, service api.Service, topic str
 }
 
 func (f *sampleFlags) printSample(command *cobra.Command, result *api.Result) error {
-	format := func(text *textBuilder) {
+	format := func(text *TextBuilder) {
 		formatResult(text, result)
 		formatTrace(text, result.Trace)
 	}

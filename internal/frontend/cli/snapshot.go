@@ -32,7 +32,7 @@ future round of a randomness beacon. When the seed appears, run 'cohortnet draw'
 }
 
 func (f *snapshotFlags) run(command *cobra.Command, service api.Service, topic string) error {
-	stopProgress := startProgress(command, func() string { return "downloading and verifying records" })
+	stopProgress := StartProgress(command, func() string { return "downloading and verifying records" })
 	document, err := service.DownloadSnapshot(command.Context(), topic, f.rules)
 	stopProgress()
 	if err != nil {
@@ -46,9 +46,9 @@ func (f *snapshotFlags) run(command *cobra.Command, service api.Service, topic s
 		return err
 	}
 	document.Evidence = nil
-	return f.writeResult(command, document, func(text *textBuilder) {
+	return f.writeResult(command, document, func(text *TextBuilder) {
 		formatClaims(text, document)
-		text.addRow()
-		text.addLine("Publish the digest before the seed exists. Keep %s: the network does not retain snapshots.", f.outputPath)
+		text.AddRow()
+		text.AddLine("Publish the digest before the seed exists. Keep %s: the network does not retain snapshots.", f.outputPath)
 	})
 }

@@ -30,7 +30,7 @@ func (f *clientFlags) printStatus(command *cobra.Command, service api.Service) e
 	if err != nil {
 		return err
 	}
-	if err := f.writeResult(command, status, func(text *textBuilder) { formatStatus(text, status) }); err != nil {
+	if err := f.writeResult(command, status, func(text *TextBuilder) { formatStatus(text, status) }); err != nil {
 		return err
 	}
 	if !status.Ready {
@@ -39,38 +39,38 @@ func (f *clientFlags) printStatus(command *cobra.Command, service api.Service) e
 	return nil
 }
 
-func formatStatus(text *textBuilder, status *api.NodeStatus) {
-	text.addRow("Network:", fmt.Sprintf("%s (%.16s)", status.NetworkName, status.NetworkID))
-	text.addRow("Mode:", status.Mode)
-	text.addRow("Ready:", status.Ready)
+func formatStatus(text *TextBuilder, status *api.NodeStatus) {
+	text.AddRow("Network:", fmt.Sprintf("%s (%.16s)", status.NetworkName, status.NetworkID))
+	text.AddRow("Mode:", status.Mode)
+	text.AddRow("Ready:", status.Ready)
 	if !status.Ready {
-		text.addRow("Problem:", status.Problem)
+		text.AddRow("Problem:", status.Problem)
 	}
 	if status.ProviderID != "" {
-		text.addRow("Provider ID:", status.ProviderID)
+		text.AddRow("Provider ID:", status.ProviderID)
 	}
-	text.addRow("Listen address:", status.ListenAddress)
+	text.AddRow("Listen address:", status.ListenAddress)
 	if status.PublicAddress.IsValid() {
-		text.addRow("Public address:", status.PublicAddress)
+		text.AddRow("Public address:", status.PublicAddress)
 	}
-	text.addRow("Epoch:", fmt.Sprintf("%d (generation %d, %s)", status.Epoch, status.Generation, formatCount(status.RosterSize, "reachable host")))
+	text.AddRow("Epoch:", fmt.Sprintf("%d (generation %d, %s)", status.Epoch, status.Generation, formatCount(status.RosterSize, "reachable host")))
 	if status.CohortSize > 0 {
-		text.addRow("Cohort size:", formatCohortSize(status.CohortSize))
+		text.AddRow("Cohort size:", formatCohortSize(status.CohortSize))
 	}
-	text.addRow("Cohort seats:", status.SeatCount)
-	text.addRow("Clock offset:", fmt.Sprintf("%d ms", status.ClockOffsetMilliseconds))
+	text.AddRow("Cohort seats:", status.SeatCount)
+	text.AddRow("Clock offset:", fmt.Sprintf("%d ms", status.ClockOffsetMilliseconds))
 	if status.CopyDetection == node.CopyDetectionFileID {
-		text.addRow("Backups:", api.FileIDNotice)
+		text.AddRow("Backups:", api.FileIDNotice)
 	}
 	for _, warning := range status.Warnings {
-		text.addRow("Warning:", warning)
+		text.AddRow("Warning:", warning)
 	}
 	if len(status.Registrations) > 0 {
-		text.addRow()
-		text.addRow("TOPIC", "STATE", "EXPIRES", "LAST ERROR")
+		text.AddRow()
+		text.AddRow("TOPIC", "STATE", "EXPIRES", "LAST ERROR")
 	}
 	for _, registration := range status.Registrations {
-		text.addRow(registration.Topic, registration.State, formatTime(registration.ExpiresAt), registration.LastError)
+		text.AddRow(registration.Topic, registration.State, formatTime(registration.ExpiresAt), registration.LastError)
 	}
 }
 

@@ -18,18 +18,18 @@ func newTopicCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := f.writeResult(command, topic, func(text *textBuilder) { formatTopic(text, topic) }); err != nil {
+		if err := f.writeResult(command, topic, func(text *TextBuilder) { formatTopic(text, topic) }); err != nil {
 			return err
 		}
 		return checkCompleteness(topic)
 	})
 }
 
-func formatTopic(text *textBuilder, topic *api.Topic) {
-	text.addRow("SHARD", "PROVIDERS", "BUCKET", "COHORT", "AGE")
+func formatTopic(text *TextBuilder, topic *api.Topic) {
+	text.AddRow("SHARD", "PROVIDERS", "BUCKET", "COHORT", "AGE")
 	for _, shard := range topic.Shards {
-		text.addRow(formatPrefix(shard.Prefix), shard.Count, shard.CountBucket, shard.Cohort, fmt.Sprintf("%.1f s", float64(shard.AgeMilliseconds)/1000))
+		text.AddRow(formatPrefix(shard.Prefix), shard.Count, shard.CountBucket, shard.Cohort, fmt.Sprintf("%.1f s", float64(shard.AgeMilliseconds)/1000))
 	}
-	text.addRow()
-	text.addLine("%s: %s", topic.Status, formatSnapshot(topic))
+	text.AddRow()
+	text.AddLine("%s: %s", topic.Status, formatSnapshot(topic))
 }

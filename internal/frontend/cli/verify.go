@@ -30,7 +30,7 @@ func newVerifyCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, arguments []string) error {
 			result, err := f.verifyFile(command, arguments[0])
 			if err != nil {
-				return errors.Join(err, f.writeResult(command, map[string]any{"valid": false, "reason": err.Error()}, func(*textBuilder) {}))
+				return errors.Join(err, f.writeResult(command, map[string]any{"valid": false, "reason": err.Error()}, func(*TextBuilder) {}))
 			}
 			return f.writeVerification(command, result)
 		},
@@ -65,47 +65,47 @@ func (f *outputFlags) writeVerification(command *cobra.Command, verification *ap
 	if verification.Shortfall > 0 {
 		printWarning(command, fmt.Sprintf("the %s has providerCount=%d, but its rules ask for count=%d", verification.Kind, len(verification.Providers), verification.Rules.Count))
 	}
-	return f.writeResult(command, verification, func(text *textBuilder) { formatVerification(text, verification) })
+	return f.writeResult(command, verification, func(text *TextBuilder) { formatVerification(text, verification) })
 }
 
-func formatVerification(text *textBuilder, v *api.Verification) {
+func formatVerification(text *TextBuilder, v *api.Verification) {
 	for _, id := range v.Providers {
-		text.addLine("%s", id)
+		text.AddLine("%s", id)
 	}
 	for i, id := range v.Reserves {
-		text.addLine("reserve %d: %s", i+1, id)
+		text.AddLine("reserve %d: %s", i+1, id)
 	}
-	text.addRow()
-	text.addLine("valid %s, certified by %d cohort members", v.Kind, v.SignerCount)
+	text.AddRow()
+	text.AddLine("valid %s, certified by %d cohort members", v.Kind, v.SignerCount)
 	formatClaims(text, &v.Document)
 	if v.Kind != proof.KindReceipt {
-		text.addRow("Population:", v.Population)
+		text.AddRow("Population:", v.Population)
 	}
 	if v.Shortfall > 0 {
-		text.addRow("Shortfall:", fmt.Sprintf("%d of %d", v.Shortfall, v.Rules.Count))
+		text.AddRow("Shortfall:", fmt.Sprintf("%d of %d", v.Shortfall, v.Rules.Count))
 	}
 	if v.Kind == proof.KindSample {
-		text.addRow("Leases judged at:", formatTime(v.CheckedAt))
-		text.addRow("Skipped as expired:", v.LapsedCount)
+		text.AddRow("Leases judged at:", formatTime(v.CheckedAt))
+		text.AddRow("Skipped as expired:", v.LapsedCount)
 	}
 	if !v.ExpiresAt.IsZero() {
-		text.addRow("Lease ends:", formatTime(v.ExpiresAt))
+		text.AddRow("Lease ends:", formatTime(v.ExpiresAt))
 	}
-	text.addRow()
+	text.AddRow()
 	for sentence := range strings.SplitAfterSeq(v.Meaning, ". ") {
-		text.addLine("%s", strings.TrimSpace(sentence))
+		text.AddLine("%s", strings.TrimSpace(sentence))
 	}
 }
 
-func formatClaims(text *textBuilder, document *proof.Document) {
-	text.addRow("Topic:", document.Topic)
-	text.addRow("Snapshot time:", formatTime(document.SnapshotTime))
+func formatClaims(text *TextBuilder, document *proof.Document) {
+	text.AddRow("Topic:", document.Topic)
+	text.AddRow("Snapshot time:", formatTime(document.SnapshotTime))
 	if document.Rules != nil {
 		rules, _ := json.Marshal(document.Rules) // no field of Rules fails to encode
-		text.addRow("Rules:", string(rules))
-		text.addRow("Digest:", document.Digest)
+		text.AddRow("Rules:", string(rules))
+		text.AddRow("Digest:", document.Digest)
 	}
 	if document.Seed != "" {
-		text.addRow("Seed:", document.Seed)
+		text.AddRow("Seed:", document.Seed)
 	}
 }

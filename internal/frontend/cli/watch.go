@@ -62,7 +62,7 @@ func (f *watchFlags) printEvents(ctx context.Context, command *cobra.Command, se
 	isSynchronized := false
 	for event, err := range service.Watch(ctx, topic, f.filter) {
 		if err == nil {
-			err = f.writeValue(command, event, func(text *textBuilder) { formatEvent(text, event) })
+			err = f.writeValue(command, event, func(text *TextBuilder) { formatEvent(text, event) })
 		}
 		if err != nil {
 			return population, err
@@ -77,13 +77,13 @@ func (f *watchFlags) printEvents(ctx context.Context, command *cobra.Command, se
 	return population, nil
 }
 
-func formatEvent(text *textBuilder, event api.Event) {
+func formatEvent(text *TextBuilder, event api.Event) {
 	switch provider := event.Provider; {
 	case provider != nil:
-		text.addLine("%-12s  %s  %s  %s", event.Kind, provider.ProviderID, formatList(provider.Addresses), formatList(provider.Tags))
+		text.AddLine("%-12s  %s  %s  %s", event.Kind, provider.ProviderID, formatList(provider.Addresses), formatList(provider.Tags))
 	case event.Kind == seeker.EventStale:
-		text.addLine("%-12s  %s", event.Kind, event.Reason)
+		text.AddLine("%-12s  %s", event.Kind, event.Reason)
 	default:
-		text.addLine("%-12s  %s", event.Kind, formatCount(event.Population, "provider"))
+		text.AddLine("%-12s  %s", event.Kind, formatCount(event.Population, "provider"))
 	}
 }

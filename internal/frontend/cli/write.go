@@ -21,7 +21,7 @@ func (f *writeFlags) registerWriteFlags(command *cobra.Command) {
 
 // runWrite calls write, stores its receipt and prints its confirmation.
 func (f *writeFlags) runWrite(command *cobra.Command, description string, write func() (*api.Confirmation, error)) error {
-	stopProgress := startProgress(command, func() string { return "waiting for a quorum to save the " + description })
+	stopProgress := StartProgress(command, func() string { return "waiting for a quorum to save the " + description })
 	confirmation, err := write()
 	stopProgress()
 	if err != nil {
@@ -34,11 +34,11 @@ func (f *writeFlags) runWrite(command *cobra.Command, description string, write 
 		return nil
 	}
 	return writeDocumentWithResult(command, f.receiptPath, storeReceipt, func() error {
-		return f.writeResult(command, confirmation, func(text *textBuilder) {
-			text.addLine("%s: %s, acknowledged by %d of %d cohort members", confirmation.Status, description, confirmation.AckCount, confirmation.CohortSize)
-			text.addRow("Provider:", confirmation.ProviderID)
+		return f.writeResult(command, confirmation, func(text *TextBuilder) {
+			text.AddLine("%s: %s, acknowledged by %d of %d cohort members", confirmation.Status, description, confirmation.AckCount, confirmation.CohortSize)
+			text.AddRow("Provider:", confirmation.ProviderID)
 			if !confirmation.ExpiresAt.IsZero() {
-				text.addRow("Lease ends:", formatTime(confirmation.ExpiresAt))
+				text.AddRow("Lease ends:", formatTime(confirmation.ExpiresAt))
 			}
 		})
 	})

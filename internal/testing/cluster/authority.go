@@ -11,7 +11,7 @@ import (
 	"example.com/cohortnet/internal/authority"
 	"example.com/cohortnet/internal/network/transport"
 	"example.com/cohortnet/internal/node"
-	"example.com/cohortnet/internal/testing/process"
+	"example.com/cohortnet/internal/node/tuning"
 )
 
 // generateGenesis gives each authority the same port number for UDP and for consensus over TCP.
@@ -54,7 +54,7 @@ func (t *Testbed) RunAuthority(ctx context.Context, index int, dataDirectory str
 	if err != nil {
 		return err
 	}
-	go process.TuneAuthorityRuntime(ctx)
+	go tuning.TuneAuthorityRuntime(ctx)
 	return running.MonitorCohorts(ctx, func(monitor *node.Config) {
 		if monitorConn != nil {
 			monitor.Conn = wrapConn(monitorConn)

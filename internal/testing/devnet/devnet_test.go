@@ -12,20 +12,21 @@ import (
 	"example.com/cohortnet/internal/frontend/cli"
 	"example.com/cohortnet/internal/storage"
 	"example.com/cohortnet/internal/testing/devnet"
+	"example.com/cohortnet/internal/testing/devnet/devnetcli"
 	"example.com/cohortnet/internal/testing/scenario"
 )
 
 // TestMain lets the test binary act as a worker.
 func TestMain(m *testing.M) {
 	if len(os.Args) > 1 && os.Args[1] == devnet.WorkerCommand {
-		os.Exit(cli.Main(cli.NewRootCommand()))
+		os.Exit(cli.Main(cli.NewRootCommand(devnetcli.NewCommands()...)))
 	}
 	m.Run()
 }
 
 func executeCommand(t *testing.T, arguments ...string) (exitCode int, output string) {
 	var buffer bytes.Buffer
-	root := cli.NewRootCommand()
+	root := cli.NewRootCommand(devnetcli.NewCommands()...)
 	root.SetOut(&buffer)
 	root.SetErr(&buffer)
 	return cli.Execute(t.Context(), root, arguments), buffer.String()

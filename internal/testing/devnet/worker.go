@@ -13,8 +13,8 @@ import (
 
 	"example.com/cohortnet/internal/frontend/httpapi"
 	"example.com/cohortnet/internal/node"
+	"example.com/cohortnet/internal/node/tuning"
 	"example.com/cohortnet/internal/testing/cluster"
-	"example.com/cohortnet/internal/testing/process"
 	"example.com/cohortnet/internal/testing/scenario"
 )
 
@@ -85,7 +85,7 @@ func (w *worker) runAPINode(ctx context.Context, index int) (err error) {
 	if err != nil {
 		return fmt.Errorf("listen for HTTP: %w", err)
 	}
-	go process.TuneNodeRuntime(ctx)
+	go tuning.TuneNodeRuntime(ctx)
 	w.reportEvent(eventListening + "http://" + listener.Addr().String())
 	server := httpapi.Config{Peer: node}
 	for _, topic := range w.Scenario.Topics {

@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"example.com/cohortnet/internal/node/tuning"
 )
 
 // TestMain lets the test binary act as a child.
@@ -79,7 +81,7 @@ func TestWaitQuotesErrorFromLog(t *testing.T) {
 }
 
 func TestUsageIsPositive(t *testing.T) {
-	if cpuTime, memory := MeasureCPUTime(), MeasureMemory(); cpuTime <= 0 || memory < 1<<20 {
+	if cpuTime, memory := tuning.MeasureCPUTime(), MeasureMemory(); cpuTime <= 0 || memory < 1<<20 {
 		t.Fatalf("cpuTime=%v, memory=%d, expected a positive time and at least 1 MiB", cpuTime, memory)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/cohortnet/internal/node/tuning"
 	"example.com/cohortnet/internal/testing/history"
 	"example.com/cohortnet/internal/testing/process"
 )
@@ -36,7 +37,7 @@ func (e *environment) startSampling(ctx context.Context, dataDirectory string, d
 			// Samples fall on multiples of the interval, so that one coincides with offset 0.
 			isLast = !e.sleepUntil(ctx, (e.getOffset() + samplingInterval).Round(samplingInterval))
 			sample := &history.Resource{
-				Time: e.history.Now(), CPUSeconds: process.MeasureCPUTime().Seconds(),
+				Time: e.history.Now(), CPUSeconds: tuning.MeasureCPUTime().Seconds(),
 				MemoryBytes: process.MeasureMemory(), LiveHeapBytes: process.MeasureLiveHeap(), DiskBytes: diskBytes.Load(),
 			}
 			if describePeers != nil {

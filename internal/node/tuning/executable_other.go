@@ -1,6 +1,6 @@
 //go:build !linux
 
-package process
+package tuning
 
 // releaseExecutablePages has an effect only on Linux.
 func releaseExecutablePages() error { return nil }

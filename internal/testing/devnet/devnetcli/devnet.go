@@ -1,4 +1,5 @@
-package cli
+// Package devnetcli implements the demo and devnet commands, which run a test network on the loopback interface.
+package devnetcli
 
 import (
 	"context"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/cohortnet/internal/frontend/cli"
 	"example.com/cohortnet/internal/testing/devnet"
 	"example.com/cohortnet/internal/testing/process"
 	"example.com/cohortnet/internal/testing/scenario"
@@ -24,6 +26,11 @@ type devnetFlags struct {
 	config        devnet.Config
 	topics        []string
 	epochDuration time.Duration
+}
+
+// NewCommands returns the argument for cli.NewRootCommand.
+func NewCommands() []*cobra.Command {
+	return []*cobra.Command{newDemoCommand(), newDevnetCommand(), newDevnetWorkerCommand()}
 }
 
 func newDevnetCommand() *cobra.Command {
@@ -43,7 +50,7 @@ the processes and each topic's providers. SIGINT or SIGTERM stops all processes.
 	set.StringVar(&flags.config.Directory, "dir", "", "directory for all files; an earlier devnet in it is replaced")
 	set.IntVar(&s.PeerCount, "peers", 32, "number of peers")
 	set.IntVar(&flags.config.PeersPerProcess, "peers-per-process", 1, "number of peers in each process")
-	set.Var((*fractionValue)(&s.Liars.Fraction), "faulty", "share of the peers, and of each topic's providers, that lie and collude")
+	set.Var((*cli.FractionValue)(&s.Liars.Fraction), "faulty", "share of the peers, and of each topic's providers, that lie and collude")
 	set.StringArrayVar(&flags.topics, "topic", nil, "`NAME=COUNT`: make COUNT peers provide the topic; repeatable")
 	set.IntVar(&s.Parameters.CohortSize, "cohort-size", s.Parameters.CohortSize, "seats per cohort")
 	set.IntVar(&s.Parameters.CohortCount, "cohort-count", s.Parameters.CohortCount, "number of cohorts; unless set, fewer below 1,000 peers")
@@ -87,18 +94,18 @@ func (f *devnetFlags) finalizeScenario(command *cobra.Command) error {
 
 func (f *devnetFlags) runDevnet(command *cobra.Command) error {
 	if err := f.finalizeScenario(command); err != nil {
-		return newUsageError("%w", err)
+		return cli.NewUsageError("%w", err)
 	}
 	ctx := command.Context()
 	err := runWithDevnet(ctx, command, f.config, func(network *devnet.Network) error {
-		var text textBuilder
-		text.addRow("manifest", network.GetManifestPath())
-		text.addRow("genesis", network.Manifest.Genesis)
+		var text cli.TextBuilder
+		text.AddRow("manifest", network.GetManifestPath())
+		text.AddRow("genesis", network.Manifest.Genesis)
 		for _, url := range network.Manifest.APIURLs {
-			text.addRow("API and dashboard", url)
+			text.AddRow("API and dashboard", url)
 		}
-		text.addLine("The network is ready. Press Ctrl-C to stop it.")
-		err := text.writeTo(command.OutOrStdout())
+		text.AddLine("The network is ready. Press Ctrl-C to stop it.")
+		err := text.Print(command.OutOrStdout())
 		<-ctx.Done()
 		return err
 	})
@@ -114,7 +121,7 @@ func runWithDevnet(ctx context.Context, command *cobra.Command, config devnet.Co
 	if err != nil {
 		return err
 	}
-	stopProgress := startProgress(command, network.DescribeProgress)
+	stopProgress := cli.StartProgress(command, network.DescribeProgress)
 	err = network.WaitReady(ctx)
 	stopProgress()
 	if err == nil {
@@ -131,7 +138,7 @@ func newDevnetWorkerCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, arguments []string) error {
 			index, err := strconv.Atoi(arguments[2])
 			if err != nil {
-				return newUsageError("index=%q, expected an integer", arguments[2])
+				return cli.NewUsageError("index=%q, expected an integer", arguments[2])
 			}
 			ctx := process.WatchParent(command.Context(), command.InOrStdin())
 			return devnet.RunWorker(ctx, arguments[0], devnet.Role(arguments[1]), index, command.OutOrStdout(), command.ErrOrStderr())

@@ -1,4 +1,4 @@
-package process
+package tuning
 
 import (
 	"runtime/metrics"

@@ -1,4 +1,4 @@
-package cli
+package devnetcli
 
 import (
 	"context"
@@ -14,6 +14,7 @@ import (
 
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/frontend/cli"
 	"example.com/cohortnet/internal/node"
 	"example.com/cohortnet/internal/node/read/seeker"
 	"example.com/cohortnet/internal/testing/devnet"
@@ -74,10 +75,10 @@ func runDemo(command *cobra.Command) (err error) {
 		if err := demo.drawSamples(ctx); err != nil {
 			return err
 		}
-		var text textBuilder
+		var text cli.TextBuilder
 		demo.formatFirstSample(&text)
 		demo.formatFairness(&text)
-		return text.writeTo(command.OutOrStdout())
+		return text.Print(command.OutOrStdout())
 	})
 }
 
@@ -110,24 +111,24 @@ func (d *demoResult) drawSamples(ctx context.Context) error {
 	return ctx.Err()
 }
 
-func (d *demoResult) formatFirstSample(text *textBuilder) {
+func (d *demoResult) formatFirstSample(text *cli.TextBuilder) {
 	sample := d.samples[0]
-	text.addRow("PROVIDER", "SHARD", "LEASE EXPIRES", "OWNER")
+	text.AddRow("PROVIDER", "SHARD", "LEASE EXPIRES", "OWNER")
 	for _, provider := range sample.Providers {
 		owner := "honest"
 		if d.network.Testbed.IsFaulty(provider.Record.Record().Provider()) {
 			owner = "attacker"
 		}
-		text.addRow(provider.Record.Record().Provider(), provider.Prefix, time.UnixMilli(provider.Record.Record().ExpiresAt()).Format(time.TimeOnly), owner)
+		text.AddRow(provider.Record.Record().Provider(), provider.Prefix, time.UnixMilli(provider.Record.Record().ExpiresAt()).Format(time.TimeOnly), owner)
 	}
-	text.addLine("")
-	text.addLine("Sample %s: %d of %d providers from %d shards. Verified: the cohort's certificate,",
+	text.AddLine("")
+	text.AddLine("Sample %s: %d of %d providers from %d shards. Verified: the cohort's certificate,",
 		sample.Status, len(sample.Providers), sample.Population, len(sample.Shards))
-	text.addLine("and each provider's rank proof, signature and lease.")
-	text.addLine("")
+	text.AddLine("and each provider's rank proof, signature and lease.")
+	text.AddLine("")
 }
 
-func (d *demoResult) formatFairness(text *textBuilder) {
+func (d *demoResult) formatFairness(text *cli.TextBuilder) {
 	totals := map[epoch.Prefix]int{}
 	drawCount, attackerCount, maxDeviation := 0, 0, 0.0
 	for _, sample := range d.samples {
@@ -146,11 +147,11 @@ func (d *demoResult) formatFairness(text *textBuilder) {
 		}
 	}
 	formatShare := func(count, total int) string { return fmt.Sprintf("%.1f%%", 100*float64(count)/float64(total)) }
-	text.addLine("Fairness over %d complete samples (%d refused):", len(d.samples), demoSampleCount-len(d.samples))
-	text.addRow("", "OF POPULATION", "OF SAMPLES")
+	text.AddLine("Fairness over %d complete samples (%d refused):", len(d.samples), demoSampleCount-len(d.samples))
+	text.AddRow("", "OF POPULATION", "OF SAMPLES")
 	for _, shard := range d.samples[0].Shards {
-		text.addRow("shard "+shard.Prefix.String(), formatShare(int(shard.Count), demoProviderCount), formatShare(totals[shard.Prefix], drawCount))
+		text.AddRow("shard "+shard.Prefix.String(), formatShare(int(shard.Count), demoProviderCount), formatShare(totals[shard.Prefix], drawCount))
 	}
-	text.addRow("attacker", formatShare(demoLiarFraction*demoProviderCount, demoProviderCount), formatShare(attackerCount, drawCount))
-	text.addLine("Largest deviation of a shard from its exact share in any sample: %.2f providers (tolerance: 1).", maxDeviation)
+	text.AddRow("attacker", formatShare(demoLiarFraction*demoProviderCount, demoProviderCount), formatShare(attackerCount, drawCount))
+	text.AddLine("Largest deviation of a shard from its exact share in any sample: %.2f providers (tolerance: 1).", maxDeviation)
 }
