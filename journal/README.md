@@ -14,7 +14,8 @@ A *measurement* describes the commit that it names. [The specification](../spec/
 | [seed](seed.md) | A threshold BLS seed after the roster is frozen | Stands |
 | [block-time](block-time.md) | Two wrong clocks cannot date a block | Stands |
 | [governance](governance.md) | Whole ballots of approvals change parameters, bans and authorities | Stands |
-| [version-gate](version-gate.md) | A version activates once all authorities support it | Stands; no network can return from version 4 |
+| [version-gate](version-gate.md) | A version activates once all authorities support it | Stands, except the return to a lower version |
+| [version-2-removal](version-2-removal.md) | Version 2 runs only between a restart and the next activation | Stands |
 | [cohort-size](cohort-size.md) | 160 seats for 20% liars | Stands; the size now also follows the [reachable share](bugs/cohorts-sized-for-reachable-hosts.md) and the number of cohorts: see [fuller-cohorts](fuller-cohorts.md) |
 | [fuller-cohorts](fuller-cohorts.md) | Long leases count half, and more cohorts get more seats | Stands |
 | [capacity](capacity.md) | Shards and cohorts are planned from tickets | Stands, except its pool of units: see [ticket-shares](ticket-shares.md) |
