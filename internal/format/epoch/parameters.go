@@ -26,8 +26,6 @@ const (
 	// CoordinatorCount is the number of leading seats that take turns proposing checkpoints.
 	// All of them lie with probability 0.2^12 = 4e-9.
 	CoordinatorCount = 12
-	// ProposerCount adds the reserve seats, which propose only when the coordinators do not.
-	ProposerCount = 2 * CoordinatorCount
 
 	// MaxCohortSize, MaxCohortCount, MaxReplicaPoolSize and MaxSplitCount bound headers and descriptors.
 	MaxCohortSize      = 1024
