@@ -3,9 +3,7 @@ package checker
 import (
 	"bytes"
 	"encoding/gob"
-	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -56,15 +54,15 @@ type issuedWrite struct {
 func WriteExtract(outputPath string, inputPaths []string) error {
 	total := extract{Version: extractVersion}
 	var buffer bytes.Buffer
-	compressor, err := zstd.NewWriter(&buffer, zstd.WithEncoderLevel(zstd.SpeedBestCompression))
+	compressor, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedBestCompression))
 	if err == nil {
 		err = scanExtracts(inputPaths, true, total.merge)
 	}
 	if err == nil {
-		err = errors.Join(gob.NewEncoder(compressor).Encode(&total), compressor.Close())
+		err = gob.NewEncoder(&buffer).Encode(&total)
 	}
 	if err == nil {
-		err = os.WriteFile(outputPath, buffer.Bytes(), 0o600)
+		err = os.WriteFile(outputPath, compressor.EncodeAll(buffer.Bytes(), nil), 0o600)
 	}
 	if err != nil {
 		return fmt.Errorf("write extract: outputPath=%q: %w", outputPath, err)
@@ -77,12 +75,12 @@ func readExtract(path string) (*extract, error) {
 	if err != nil {
 		return nil, err
 	}
-	decompressor, err := zstd.NewReader(bytes.NewReader(compressed), zstd.WithDecoderConcurrency(1))
+	decompressor, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1))
 	if err != nil {
 		return nil, err
 	}
 	defer decompressor.Close()
-	content, err := io.ReadAll(decompressor) // The checksum follows the content.
+	content, err := decompressor.DecodeAll(compressed, nil)
 	if err != nil {
 		return nil, err
 	}

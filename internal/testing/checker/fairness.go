@@ -69,6 +69,7 @@ func (f *testFamily) reportFailures(violations Violations) {
 
 // evaluateFairness tests each topic, and all topics pooled, which detects a bias too small to show in any one.
 func (t *Truth) evaluateFairness(tally *Tally, report *Report) {
+	t.precomputePopulations(tally)
 	var family testFamily
 	var pooled TopicTally
 	var pooledProviders []Counter

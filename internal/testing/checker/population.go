@@ -1,9 +1,13 @@
 package checker
 
 import (
+	"maps"
 	"math/bits"
+	"runtime"
 	"slices"
 	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"example.com/cohortnet/internal/testing/history"
 )
@@ -42,6 +46,25 @@ func (t *Truth) getPopulation(topic *topic, interval Interval) *population {
 		}
 		return result
 	})
+}
+
+// precomputePopulations computes the population of each interval in tally, on all cores.
+func (t *Truth) precomputePopulations(tally *Tally) {
+	const intervalsPerTask = 16
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for name, topicTally := range tally.Topics {
+		topic := t.getTopic(name)
+		for intervals := range slices.Chunk(slices.Collect(maps.Keys(topicTally.Intervals)), intervalsPerTask) {
+			group.Go(func() error {
+				for _, interval := range intervals {
+					t.getPopulation(topic, interval)
+				}
+				return nil
+			})
+		}
+	}
+	_ = group.Wait() // No task fails.
 }
 
 func (t *Truth) getIntervalBounds(interval Interval) (visibleAt, returnedAt history.Time) {

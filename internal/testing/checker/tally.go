@@ -9,7 +9,9 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
+	"sync"
 
 	"example.com/cohortnet/internal/testing/history"
 )
@@ -124,24 +126,40 @@ func (t *Tally) WriteFile(path string) error {
 	return nil
 }
 
-// ReadTallies returns the sum of the tallies stored in paths.
+// ReadTallies returns the sum of the tallies stored in paths. It decodes them concurrently, and adds them in order.
 func ReadTallies(paths []string) (*Tally, error) {
 	total := newTally()
-	for index, path := range paths {
-		tally, err := readTally(path)
-		if err == nil && index > 0 && tally.TruthDigest != total.TruthDigest {
-			err = fmt.Errorf("its ground truth differs from that of %q", paths[0])
+	for chunk := range slices.Chunk(paths, 2*runtime.GOMAXPROCS(0)) {
+		tallies, errs := make([]*Tally, len(chunk)), make([]error, len(chunk))
+		var group sync.WaitGroup
+		for index, path := range chunk {
+			group.Go(func() { tallies[index], errs[index] = readTally(path) })
 		}
-		if err == nil && index > 0 && !slices.Equal(tally.listTimeRanges(), total.listTimeRanges()) {
-			err = fmt.Errorf("intervals=%v, expected %v as in %q", tally.listTimeRanges(), total.listTimeRanges(), paths[0])
+		group.Wait()
+		for index, tally := range tallies {
+			err := errs[index]
+			if err == nil && chunk[index] != paths[0] {
+				err = tally.checkCompatibility(total, paths[0])
+			}
+			if err != nil {
+				return nil, fmt.Errorf("read tally: path=%q: %w", chunk[index], err)
+			}
+			total.TruthDigest = tally.TruthDigest
+			total.merge(tally)
 		}
-		if err != nil {
-			return nil, fmt.Errorf("read tally: path=%q: %w", path, err)
-		}
-		total.TruthDigest = tally.TruthDigest
-		total.merge(tally)
 	}
 	return total, nil
+}
+
+// checkCompatibility verifies that t can be added to total, whose first summand came from firstPath.
+func (t *Tally) checkCompatibility(total *Tally, firstPath string) error {
+	if t.TruthDigest != total.TruthDigest {
+		return fmt.Errorf("its ground truth differs from that of %q", firstPath)
+	}
+	if !slices.Equal(t.listTimeRanges(), total.listTimeRanges()) {
+		return fmt.Errorf("intervals=%v, expected %v as in %q", t.listTimeRanges(), total.listTimeRanges(), firstPath)
+	}
+	return nil
 }
 
 func readTally(path string) (*Tally, error) {
