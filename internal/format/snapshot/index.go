@@ -106,16 +106,21 @@ func (p *IndexProof) VerifyPath(header *epoch.Header, shard epoch.ShardID) error
 
 // VerifyTopic is Verify for the root shard of topic. It fails unless view knows the entry of the topic's root cohort.
 func (p *IndexProof) VerifyTopic(view *epoch.HeaderView, cohort *epoch.Cohort, topic record.TopicID) error {
-	owner, isSplit := view.FindRootCohort(topic), view.IsSplit(topic)
-	if err := p.verifyPath(epoch.GetRootShard(topic), owner, !isSplit, isSplit); err != nil {
+	if err := p.VerifyTopicPath(view, topic); err != nil {
 		return err
 	}
-	info, _ := view.FindCohortInfo(owner)
+	info, _ := view.FindCohortInfo(p.Certificate.Checkpoint.Cohort)
 	claims, err := p.Certificate.buildClaims(view.Network, info, cohort)
 	if err != nil {
 		return err
 	}
 	return certificate.Verify(claims...)
+}
+
+// VerifyTopicPath is VerifyTopic without the signatures. Anyone can construct a proof that passes it.
+func (p *IndexProof) VerifyTopicPath(view *epoch.HeaderView, topic record.TopicID) error {
+	isSplit := view.IsSplit(topic)
+	return p.verifyPath(epoch.GetRootShard(topic), view.FindRootCohort(topic), !isSplit, isSplit)
 }
 
 // verifyPath takes what the header states of shard.

@@ -93,7 +93,9 @@ type Client struct {
 	hasCheckedClock atomic.Bool
 	// acceptsPartial is set by the first lookup that accepts a partial result.
 	acceptsPartial atomic.Bool
-	fallbackCount  atomic.Uint64
+	// usesOffers is set by the first lookup that reads a snapshot which is not complete. Until then, searches do not verify those.
+	usesOffers    atomic.Bool
+	fallbackCount atomic.Uint64
 	// latePinAt is the latest time, in Unix milliseconds, at which a cohort served although it was due to be replaced.
 	latePinAt atomic.Int64
 }

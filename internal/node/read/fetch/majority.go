@@ -50,7 +50,7 @@ func (s *pinSearch) needsMajority(best *Pin) bool {
 // findMajority returns the majority of the ended search, whose result is best.
 func (s *pinSearch) findMajority(ctx context.Context, best *Pin) majority {
 	now := s.client.Now()
-	if s.replies == nil || !s.replies.areServersVerified || !hasStaleManifest(best.Proof, now) {
+	if s.skipsSignatures || s.replies == nil || !s.replies.areServersVerified || !hasStaleManifest(best.Proof, now) {
 		return majority{}
 	}
 	m := majority{offered: s.replies.listVersions(), pin: best}

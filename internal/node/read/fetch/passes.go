@@ -81,7 +81,8 @@ func (s *pinSearch) planFirstPass(ctx context.Context) *request.Pass {
 }
 
 func (s *pinSearch) canRenewWithWave() bool {
-	return s.isRenewal && s.client.config.Resolver.FindCachedCohort(s.route.cohort) != nil
+	hasProvenPages := s.isRenewal && s.isStrict && s.route.replicaSet != nil && len(s.client.listBaseReplicas(s.route)) >= waveCallCount
+	return s.isRenewal && (hasProvenPages || s.client.config.Resolver.FindCachedCohort(s.route.cohort) != nil)
 }
 
 // planHintedPass asks the best known servers.
@@ -98,6 +99,10 @@ func (s *pinSearch) planHintedPass(ctx context.Context) *request.Pass {
 	if isReplaced || r.lacksMembers() && len(r.hints.replicas.Addresses) == 0 {
 		s.request.Store(s.buildPinRequest(true))
 		return c.newHintedPass([]request.Tier{newRankedTier(otherServers, 2), newRankedTier(r.members, 1)}, false)
+	}
+	if s.isRenewal && s.isStrict { // Probes and ballots serve only a complete snapshot, and confirmVersion requests those that are missing.
+		s.request.Store(s.buildPinRequest(false))
+		return &request.Pass{Tiers: r.listPinTiers(otherServers), MaxCallCount: hintedCallCount}
 	}
 	s.hasStartedWave = c.prober.findNearServers(ctx, s.attachTally(r)) || s.hasStartedWave
 	s.request.Store(s.buildPinRequest(false))
@@ -161,7 +166,8 @@ func (s *pinSearch) planVerifiedPass(ctx context.Context) *request.Pass {
 	// Unless s.isStrict, members must repeat an offer that lacks its hashes, because any replayed manifest beats it once its tree has expired.
 	if best := s.selectOffer(ctx); best != nil && (s.isStrict || !best.hasOutdatedEntries() && best.HasHashes() && (!isWave || !s.needsMajority(best))) {
 		planned.KnownTimestamp = best.Proof.Certificate.Checkpoint.Timestamp
-		if !isWave { // Without padding, a complete snapshot takes one more round trip than a liar's denial.
+		// Without padding, a complete snapshot takes one more round trip than a liar's denial. A wave has time for two within the client's region.
+		if !isWave || len(s.reserve) > 0 && c.getRegion(s.route.replicaSet) >= 0 {
 			planned.responseLength = 0
 		}
 	}
@@ -176,10 +182,26 @@ func (s *pinSearch) planVerifiedPass(ctx context.Context) *request.Pass {
 		pass = s.openWave(appendDistinct(nil, pass.Tiers[0].List()))
 	} else if s.stalePassCount > 0 {
 		pass.Delay = min(request.AddJitter(c.getRoundInterval()), time.Until(s.settleAt)-lastPassDuration)
+		s.omitIfAbandoned(pass)
 	}
 	s.verifiedPassAt = time.Now().Add(max(pass.Delay, 0))
 	s.stalePassCount++
 	return pass
+}
+
+// omitIfAbandoned makes pass, the second verified one, ask no server unless another lookup arrives during its delay.
+// A conclusive wave has asked more servers than both passes of a first confirmation.
+func (s *pinSearch) omitIfAbandoned(pass *request.Pass) {
+	if s.isAbandoned == nil || s.getRemainingWait() > 0 || s.replies.answerCount.Load() < verifiedPassCount*retryCallCount {
+		return
+	}
+	waveAt := s.verifiedPassAt
+	pass.Tiers = endTiersWhen(pass.Tiers, func() bool {
+		if s.omittedPassDelay = 0; s.isAbandoned() {
+			s.omittedPassDelay = time.Since(waveAt)
+		}
+		return s.omittedPassDelay > 0
+	})
 }
 
 // newUnaskedTier yields servers in order, but last those that have made an offer.

@@ -47,6 +47,8 @@ type Pin struct {
 	responders []netip.AddrPort
 	// followsOutage is set if the verified servers of that search were not overloaded.
 	followsOutage bool
+	// isUnverified is set if the signatures of Proof have not been checked. Only an IncompleteError exposes such a pin.
+	isUnverified bool
 }
 
 // IsComplete reports whether every shard yields complete results at now.
@@ -99,7 +101,7 @@ func (c *Client) runSearch(ctx context.Context, search *pinSearch) (*Pin, error)
 	stack.Reserve()
 	search.client, search.verifier, search.tally, search.backoff = c, c.retainSigners(), newVersionTally(), newBackoff()
 	pin, err := search.findPin(ctx)
-	c.recheckClockIfStale(pin)
+	c.recheckClockIfStale(search.selectClockEvidence(pin))
 	if err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/cohortnet/internal/format/epoch"
@@ -54,6 +55,8 @@ type stallSearch struct {
 	// wait ends with the wave or the search. With endsWithOffer, it also ends with an offer or after waveTimeout.
 	wait    context.Context
 	endWait context.CancelFunc
+	// lookupCount lookups have found the search in progress, or started it.
+	lookupCount atomic.Int32
 }
 
 // stallTable holds the stalls of at most maxTopicCount topics. The zero value is empty.
@@ -71,13 +74,19 @@ func (c *Client) PinForLookup(ctx context.Context, topic record.TopicID, allowPa
 	if c.config.Options.DisablePinCache {
 		return c.PinSnapshot(ctx, topic)
 	}
-	if allowPartial {
+	if c.usesOffers.Store(true); allowPartial {
 		c.acceptsPartial.Store(true)
 	}
+	c.verifyStalledPin(ctx, topic)
+	return c.pinOrSettle(ctx, topic, allowPartial)
+}
+
+// pinOrSettle is PinForLookup, except that its result can be unverified unless c.usesOffers is set.
+func (c *Client) pinOrSettle(ctx context.Context, topic record.TopicID, allowPartial bool) (*Pin, error) {
 	if pin := c.pinStalledTopic(ctx, topic, allowPartial); pin != nil {
 		return pin, nil
 	}
-	search := &pinSearch{topic: topic, isStrict: !c.acceptsPartial.Load()}
+	search := &pinSearch{topic: topic, isStrict: !c.acceptsPartial.Load(), skipsSignatures: !c.usesOffers.Load()}
 	if allowPartial {
 		search.endWave = func() bool { return len(search.offers) > 0 }
 	}
@@ -111,6 +120,7 @@ func (c *Client) pinStalledTopic(ctx context.Context, topic record.TopicID, allo
 	search := s.search
 	c.stalls.mutex.Unlock()
 	if search != nil {
+		search.lookupCount.Add(1)
 		timeout := c.config.Options.Timeout / 2
 		if allowPartial {
 			timeout = min(timeout, partialWaitTimeout)
@@ -152,7 +162,8 @@ func (c *Client) GetStallStart(topic record.TopicID) int64 {
 
 // startStallSearch does nothing while a search for s is in progress, unless only that one is strict. It requires c.stalls.mutex.
 func (c *Client) startStallSearch(topic record.TopicID, s *stall) {
-	isStrict := !c.acceptsPartial.Load()
+	isStrict, skipsSignatures := !c.acceptsPartial.Load(), !c.usesOffers.Load()
+	isConfirmed := time.Since(s.confirmedAt) <= stallLifetime
 	needsBestOffer := !isStrict && !s.servesPartial
 	if s.search != nil && !needsBestOffer {
 		return
@@ -173,6 +184,9 @@ func (c *Client) startStallSearch(topic record.TopicID, s *stall) {
 	isStarted := c.tasks.startTask(c.config.Options.Timeout, func(ctx context.Context) {
 		defer search.endWait()
 		renewal := &pinSearch{topic: topic, isRenewal: true, isStrict: isStrict, startsWithWave: isLikelyStalled, hasMajority: hasMajority, responders: responders}
+		if renewal.skipsSignatures = skipsSignatures; skipsSignatures && isConfirmed {
+			renewal.isAbandoned = func() bool { return search.lookupCount.Load() <= 1 }
+		}
 		renewal.endWave = func() bool { search.endWait(); return endsWithWave && len(renewal.offers) > 0 }
 		pin, err := c.runSearch(ctx, renewal)
 		c.stalls.mutex.Lock()
@@ -212,7 +226,7 @@ func (c *Client) recordPin(pin *Pin, search *pinSearch) *stall {
 		return nil
 	}
 	now := c.Now()
-	if recent := c.pins.getPin(pin.Topic); recent != nil && recent.IsComplete(now) {
+	if recent := c.pins.getPin(pin.Topic); recent != nil && recent.IsComplete(now) || !c.mayRetain(pin) {
 		return nil
 	}
 	if s == nil {
@@ -241,7 +255,7 @@ func (c *Client) recordPin(pin *Pin, search *pinSearch) *stall {
 	s.majority.addSearch(search.majority)
 	s.servesPartial = s.servesPartial || !search.isStrict
 	if search.isStallConfirmed {
-		s.confirmedAt = time.Now()
+		s.confirmedAt = time.Now().Add(-search.omittedPassDelay)
 	}
 	return s
 }
@@ -264,14 +278,18 @@ func (c *Client) observeOffer(v verifier, topic record.TopicID, server netip.Add
 		order = -1
 	}
 	if order > 0 {
+		parse := v.parseOffer
+		if c.usesOffers.Load() {
+			parse = v.VerifyCached
+		}
 		var err error
-		if best, err = v.VerifyCached(topic, proof); err != nil || proof.IsFromFuture(now) {
+		if best, err = parse(topic, proof); err != nil || proof.IsFromFuture(now) {
 			return
 		}
 	}
 	c.stalls.mutex.Lock()
 	defer c.stalls.mutex.Unlock()
-	if order >= 0 && s.pin == held && !slices.Contains(best.responders, server) {
+	if order >= 0 && s.pin == held && c.mayRetain(best) && !slices.Contains(best.responders, server) {
 		s.pin = new(*best)
 		s.pin.responders = append(slices.Clone(best.responders[:min(len(best.responders), maxResponderCount-1)]), server)
 		s.pin.followsOutage = held.followsOutage

@@ -147,8 +147,11 @@ func (v verifier) VerifyCached(topic record.TopicID, proof *snapshot.IndexProof)
 	if err := proof.VerifyTopic(s.header, s.cohort, topic); err != nil {
 		return nil, err
 	}
-	shards := proof.ListEntries()
-	return &Pin{Topic: topic, Header: s.header, SignedHeader: s.header.GetWhole(), Descriptor: s.descriptor, Proof: proof, Shards: shards, VersionID: message.ComputeVersionID(proof)}, nil
+	return s.newPin(topic, proof), nil
+}
+
+func (s signers) newPin(topic record.TopicID, proof *snapshot.IndexProof) *Pin {
+	return &Pin{Topic: topic, Header: s.header, SignedHeader: s.header.GetWhole(), Descriptor: s.descriptor, Proof: proof, Shards: proof.ListEntries(), VersionID: message.ComputeVersionID(proof)}
 }
 
 // checkLifetimes rejects a proof that a cohort certified, wholly or in part, after its successors took over.
@@ -174,4 +177,14 @@ func (v verifier) verifyWithDescriptor(ctx context.Context, topic record.TopicID
 		return nil, fmt.Errorf("%w: %w", errUnverifiable, err)
 	}
 	return v.VerifyCached(topic, proof)
+}
+
+// verifyOffer returns the pin of the stale or incomplete proof of server, or nil if that is invalid. The caller reports its own error.
+func (v verifier) verifyOffer(ctx context.Context, topic record.TopicID, proof *snapshot.IndexProof, server netip.AddrPort) (pin *Pin) {
+	if proof.Certificate.Incomplete == nil {
+		pin, _ = v.VerifyCached(topic, proof) // server has sent the absent signers' keys.
+	} else {
+		pin, _ = v.verifyWithDescriptor(ctx, topic, proof, server)
+	}
+	return pin
 }

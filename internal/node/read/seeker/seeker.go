@@ -105,11 +105,24 @@ func (s *Seeker) getLeaseHorizon() int64 { return s.fetcher.Now() + epoch.ClockA
 
 // pinSnapshot is describeSnapshot, but refuses a snapshot with faults unless allowPartial is set.
 func (s *Seeker) pinSnapshot(ctx context.Context, topic record.TopicID, allowPartial bool) (*Result, error) {
-	result, err := s.describeSnapshot(ctx, topic, allowPartial)
-	if err == nil && len(result.Faults) > 0 && !allowPartial {
+	if allowPartial {
+		return s.describeSnapshot(ctx, topic, true)
+	}
+	calledAt := time.Now()
+	pin, err := s.fetcher.PinCompleteSnapshot(ctx, topic)
+	if incomplete, ok := errors.AsType[*fetch.IncompleteError](err); ok {
+		if claimed := s.describePinAt(incomplete.Claimed, calledAt); len(claimed.Faults) > 0 {
+			return s.finishLookup(claimed, false)
+		}
+	}
+	if err != nil {
+		return nil, s.refuseTopic(topic, newFault(epoch.RootPrefix, err))
+	}
+	result := s.describePinAt(pin, calledAt)
+	if len(result.Faults) > 0 {
 		return s.finishLookup(result, false)
 	}
-	return result, err
+	return result, nil
 }
 
 // describeSnapshot returns a result that describes a newly pinned snapshot and has no providers yet.
@@ -120,10 +133,14 @@ func (s *Seeker) describeSnapshot(ctx context.Context, topic record.TopicID, all
 	if err != nil {
 		return nil, s.refuseTopic(topic, newFault(epoch.RootPrefix, err))
 	}
-	// Freshness refers to the start of the call. It is derived from the clock as corrected since then.
+	return s.describePinAt(pin, calledAt), nil
+}
+
+// describePinAt judges the freshness of pin at calledAt, the start of a lookup, by the clock as corrected since then.
+func (s *Seeker) describePinAt(pin *Pin, calledAt time.Time) *Result {
 	result := s.describePin(pin, s.fetcher.Now()-time.Since(calledAt).Milliseconds())
 	result.CheckedAt = s.getLeaseHorizon()
-	return result, nil
+	return result
 }
 
 // prepareProof attaches the descriptor for an offline proof. A verifier does not know when the lookup started,
