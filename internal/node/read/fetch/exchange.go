@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -124,7 +125,10 @@ func (e exchange[Response]) askHolders(ctx context.Context, r *route) error {
 	isOverloaded := func() bool { return overloadCount.Load() >= minOverloadCount }
 	var silentServers []netip.AddrPort
 	call, hinted := recordSilentServers(excuseDenials(e.call, e.pin, r), &silentServers), r
+	var asked sync.Map
+	isAsked := func(server netip.AddrPort) bool { _, isStored := asked.Load(server); return isStored }
 	e.call = func(ctx context.Context, server netip.AddrPort) (Response, error) {
+		asked.Store(server, nil)
 		response, err := call(ctx, server)
 		if rpc.IsOverload(err) {
 			overloadCount.Add(1)
@@ -135,7 +139,7 @@ func (e exchange[Response]) askHolders(ctx context.Context, r *route) error {
 		return response, err
 	}
 	listTiers := func() []request.Tier {
-		return slices.Insert(e.listHolders(r), 0, e.client.newBaseReplicaTier(r, isOverloaded))
+		return slices.Insert(e.listHolders(r), 0, e.client.newBaseReplicaTier(r, isOverloaded, isAsked))
 	}
 	backoff, hasLocated := newBackoff(), false
 	// If only the root cohort has stalled, the members of the shards drop its last version, and a sweep cannot replace lying holders.
@@ -146,6 +150,8 @@ func (e exchange[Response]) askHolders(ctx context.Context, r *route) error {
 	if sharedCount > 0 && !e.isSpread {
 		e.policy.MaxCallCount = min(sharedCount, holderQuota)
 	}
+	// Liars choose their own hedge delays, so a pass over slow ones would leave no time for the members of the shards.
+	sweepsAt, needsProvenPass := time.Now().Add(limitToHalf(ctx, MaxTimeout)), !e.isSpread
 	e.policy.PlanPass = func(ctx context.Context, _ error) *request.Pass {
 		if sharedCount > 0 {
 			sharedCount = 0
@@ -154,6 +160,10 @@ func (e exchange[Response]) askHolders(ctx context.Context, r *route) error {
 		if !isOverloaded() && needsVerifiedPass {
 			needsVerifiedPass = false
 			return e.planVerifiedHolderPass(ctx, r)
+		}
+		if !isOverloaded() && needsProvenPass && time.Now().Before(sweepsAt) {
+			needsProvenPass = false
+			return e.client.planProvenPass(r, isAsked)
 		}
 		if !isOverloaded() {
 			return nil
@@ -170,8 +180,6 @@ func (e exchange[Response]) askHolders(ctx context.Context, r *route) error {
 	lacksBaseReplicas := func() bool {
 		return hinted.isSplit && overloadCount.Load() > minOverloadCount && len(e.client.listBaseReplicas(hinted)) == 0
 	}
-	// Liars choose their own hedge delays, so a pass over slow ones would leave no time for the members of the shards.
-	sweepsAt := time.Now().Add(limitToHalf(ctx, MaxTimeout))
 	isPassOver := func() bool {
 		return lacksBaseReplicas() || hinted.isSplit && !e.isSpread && (time.Now().After(sweepsAt) || e.endsHolderPass != nil && e.endsHolderPass())
 	}
@@ -192,6 +200,15 @@ func (e exchange[Response]) planVerifiedHolderPass(ctx context.Context, r *route
 		return nil
 	}
 	return &request.Pass{Tiers: []request.Tier{request.NewTier(e.client.listBaseReplicas(r))}, InitialCount: retryCallCount, MaxCallCount: waveCallCount}
+}
+
+// planProvenPass precedes the sweep of a stripe, which takes at least one call per shard. It returns nil if the client knows no further replica.
+func (c *Client) planProvenPass(r *route, isAsked func(netip.AddrPort) bool) *request.Pass {
+	replicas := c.drawCachedReplicas(r, provenCallCount, isAsked)
+	if len(replicas) == 0 {
+		return nil
+	}
+	return &request.Pass{Tiers: []request.Tier{request.NewTier(replicas)}, InitialCount: len(replicas), IsFree: true}
 }
 
 var errHoldersOverloaded = fmt.Errorf("more than one %w", rpc.ErrOverloaded)

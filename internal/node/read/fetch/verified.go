@@ -23,6 +23,8 @@ const (
 	staleChainCount       = 8
 	// After overload replies, overloadChainCount chains precede a request to an authority.
 	overloadChainCount = 2
+	// provenCallCount replicas from proven pages precede the base replicas or the members of a stripe.
+	provenCallCount = 2
 )
 
 // drawMemberPermission reports whether the verified servers of a search are members instead of base replicas. A late
@@ -102,12 +104,32 @@ func (c *Client) locateBaseReplicas(ctx context.Context, r *route) bool {
 	return len(c.listBaseReplicas(r)) > 0
 }
 
-// newBaseReplicaTier yields the base replicas of r once isNeeded.
-func (c *Client) newBaseReplicaTier(r *route, isNeeded func() bool) request.Tier {
+// drawCachedReplicas returns up to count random replicas of r.stripe from the cached pages of the first region of rankRegions.
+// It omits the base replicas, the avoided ones and those for which isAsked holds. It returns none for a topic without stripes.
+func (c *Client) drawCachedReplicas(r *route, count int, isAsked func(netip.AddrPort) bool) []netip.AddrPort {
+	set := r.replicaSet
+	if set == nil || set.Depth == 0 {
+		return nil
+	}
+	region, rangeLength := c.rankRegions(r)[0], epoch.ListPageLength<<set.Depth
+	replicaCount := min(max(r.hints.replicas.Count, set.ReserveCount), set.Lists[region].Length)
+	var replicas []netip.AddrPort
+	for start := 0; start < replicaCount; start += rangeLength {
+		cached := set.GetCandidates(c.config.Resolver.Lists(), region, start, min(start+rangeLength, replicaCount))
+		replicas = append(replicas, resolver.SelectStripe(cached, r.stripe.Truncate(set.Depth))...)
+	}
+	base := c.getCachedCandidates(r, region, set.BaseCount)
+	return resolver.SampleAddresses(slices.DeleteFunc(replicas, func(replica netip.AddrPort) bool {
+		return slices.Contains(base, replica) || isAsked(replica) || c.engine.GetPeer(replica).IsAvoided()
+	}), count)
+}
+
+// newBaseReplicaTier yields the base replicas of r once isNeeded. They feed the tree, so provenCallCount other replicas of a stripe precede them.
+func (c *Client) newBaseReplicaTier(r *route, isNeeded func() bool, isAsked func(netip.AddrPort) bool) request.Tier {
 	var replicas []netip.AddrPort
 	return request.Tier{List: func() []netip.AddrPort {
 		if len(replicas) == 0 && isNeeded() {
-			replicas = c.listBaseReplicas(r)
+			replicas = append(c.drawCachedReplicas(r, provenCallCount, isAsked), c.listBaseReplicas(r)...)
 		}
 		return replicas
 	}}

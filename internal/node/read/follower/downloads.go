@@ -133,6 +133,10 @@ func (t *downloadTable) completeBases(pin *fetch.Pin, bases []fetch.Base) {
 // runDownloads downloads missing shards until none is left. The last worker completes the first version.
 func (f *Follower) runDownloads(ctx context.Context) {
 	for attemptCount := 0; ctx.Err() == nil; {
+		if f.areDownloadsPaused() {
+			_ = request.Sleep(ctx, request.AddJitter(f.schedule.interval)) // The loop condition handles cancellation.
+			continue
+		}
 		pin, shard := f.downloads.claimShard(f.placement.Load())
 		if shard < 0 {
 			if pin != nil {
@@ -156,6 +160,12 @@ func (f *Follower) runDownloads(ctx context.Context) {
 		f.downloads.recordAttempt(prefix, base, isPaced, err == nil) // A failed shard is claimed again.
 		f.startDownloads()
 	}
+}
+
+// areDownloadsPaused implements Placement.NeedsCompleteSnapshot. A replica that serves seekers already still loads a wider stripe.
+func (f *Follower) areDownloadsPaused() bool {
+	pin := f.getBasePin()
+	return f.placement.Load().NeedsCompleteSnapshot && f.GetState().Latest == nil && pin != nil && !pin.IsComplete(f.config.Client.Now())
 }
 
 // resumeDownload is fetch.Client.FetchShard from the members, for as long as they retain pin.

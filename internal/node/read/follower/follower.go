@@ -37,6 +37,8 @@ const (
 	timeoutPerRecord = time.Millisecond
 	// parentGraceTime covers the way of a snapshot from the members through the tree.
 	parentGraceTime = 1200 * time.Millisecond
+	// While the members are as late as its parents, a child compares them at most maxParentCheckRoundCount rounds apart.
+	maxParentCheckRoundCount = 8
 	// MinOfferLifetime is the time for which an offered version must stay complete, unless it is the latest.
 	MinOfferLifetime = 2100 * time.Millisecond
 	// Seekers can make a replica load requestedShardsPerSecond, and requestedShardBurst at once.
@@ -92,6 +94,9 @@ type Follower struct {
 	// refreshAt is zero while the latest version is complete. Only runUpdates uses it and refreshBackoff.
 	refreshAt      time.Time
 	refreshBackoff request.Backoff
+	// replaceOutdatedBundle suspects no parent before parentCheckAt. Only runUpdates uses it and parentCheckBackoff.
+	parentCheckAt      time.Time
+	parentCheckBackoff request.Backoff
 
 	mutex    sync.RWMutex
 	versions []*Version // by ascending quality
@@ -117,6 +122,7 @@ func Start(config Config) *Follower {
 		refreshBackoff: request.Backoff{Initial: 2 * time.Second, Max: 20 * time.Second},
 	}
 	f.schedule.interval = time.Duration(config.Client.Config().Genesis.Parameters.RoundInterval) * time.Millisecond
+	f.parentCheckBackoff = request.Backoff{Initial: 2 * f.schedule.interval, Max: maxParentCheckRoundCount * f.schedule.interval}
 	f.loadLimiter = rate.NewLimiter(requestedShardsPerSecond, requestedShardBurst)
 	f.requestedTrees, _ = lru.New[merkle.Hash, *snapshot.ShardTree](maxRequestedTreeCount) // fails only for a size below 1
 	f.downloads.shards, f.downloads.progressAt = map[epoch.Prefix]shardDownload{}, f.startedAt

@@ -44,6 +44,8 @@ type Placement struct {
 	// of the others, nearest first. Only a peer with an Index below BackboneCount needs it.
 	RegionCount int
 	Backbones   [][]netip.AddrPort
+	// NeedsCompleteSnapshot pauses the first downloads while the latest snapshot is stale or incomplete.
+	NeedsCompleteSnapshot bool
 }
 
 // getStripe returns the whole topic for a nil p.

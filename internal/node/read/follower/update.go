@@ -61,17 +61,25 @@ func (f *Follower) runUpdate(ctx context.Context, parents []netip.AddrPort) erro
 
 // replaceOutdatedBundle returns bundle unless it is about to turn stale. A parent may then be passing on old snapshots,
 // so the follower asks the others next. In case they all do, it takes a much newer snapshot from a member.
+// If there is none, the cohorts are late. All replicas notice that at once, so they repeat those steps with backoff.
 func (f *Follower) replaceOutdatedBundle(ctx context.Context, bundle fetch.Bundle) fetch.Bundle {
 	const minLeadInRounds = 2
 	if bundle.Pin.IsComplete(f.config.Client.Now() + updateTimeout.Milliseconds()) {
+		f.parentCheckBackoff.Reset()
+		f.parentCheckAt = time.Time{}
 		return bundle
 	}
-	f.parent = netip.AddrPort{}
+	if time.Now().Before(f.parentCheckAt) {
+		return bundle
+	}
+	f.parent, f.parentCheckAt = netip.AddrPort{}, time.Now().Add(f.parentCheckBackoff.NextDelay())
 	minTimestamp := bundle.Pin.Proof.Certificate.Checkpoint.Timestamp + minLeadInRounds*f.schedule.interval.Milliseconds()
 	if f.config.Client.Now() < minTimestamp {
 		return bundle
 	}
 	if pin, _ := f.pollMember(ctx, bundle.Pin); pin != nil && pin.Proof.Certificate.Checkpoint.Timestamp >= minTimestamp { // Without one, bundle remains.
+		f.parentCheckBackoff.Reset()
+		f.parentCheckAt = time.Time{}
 		return fetch.Bundle{Pin: pin}
 	}
 	return bundle

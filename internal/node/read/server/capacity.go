@@ -184,6 +184,7 @@ func (s *Service) scaleReplicas(topic record.TopicID, view *topicView, spansAllR
 		isBusy: view.egress.Utilization > busyUtilization, bitsPerSecond: view.egress.BitsPerSecond, isLinkLimited: view.egress.IsLinkLimited,
 		scope: list.listScope, baseCount: list.baseCount, reserveCount: list.reserveCount, poolSize: list.maxCount, regionCount: list.set.CountRegions(),
 		stripeDepth: list.getDepth(), isRefused: !view.proof.IsComplete(s.fetcher.Now()),
+		isLate: !view.proof.IsComplete(s.fetcher.Now() + follower.MinOfferLifetime.Milliseconds()),
 	}
 	if !spansAllRegions && list.hasLists && !list.stripe.IsShared {
 		observed.precedingCount = list.ownIndex

@@ -21,6 +21,9 @@ const (
 	// Replicas of minSlowPopulation records take seconds to start. Such a topic has surgeReserveFactor
 	// times as many, up to maxReserveFactor times the direct replicas. Their budgets then cover six times the load.
 	minSlowPopulation, surgeReserveFactor, maxReserveFactor = 8192, 3, 2
+	// A topic with stripes has stripedReserveFactor times as many instead, at any load. A start downloads a whole stripe, so
+	// each step toward that reserve adds only 1/reserveStepDivisor of the running replicas. See journal/read-path-overload.md.
+	stripedReserveFactor, reserveStepDivisor = 1.5, 4
 	// A split topic starts its reserve at replicasPerLookup for each lookup per second in a region.
 	replicasPerLookup = 2
 	// typicalSampleSize and pinBytesPerLookup convert lookups to bytes.
@@ -94,6 +97,8 @@ type observation struct {
 	isBusy bool
 	// isRefused is set if the server has no complete snapshot, so that only partial samples can use a replica.
 	isRefused bool
+	// isLate is set if the server's best snapshot does not stay complete for follower.MinOfferLifetime.
+	isLate bool
 	// bitsPerSecond is the server's capacity to send.
 	bitsPerSecond int
 	isLinkLimited bool
@@ -237,6 +242,9 @@ func (t *demandTable) recordRequest(topic record.TopicID, observed observation, 
 	observed.isBusy = observed.isBusy && (!observed.isLinkLimited || 2*max(runningCount, observed.claimedCount)*d.regionCount < surgeReplicaCount)
 	d.requiredCount = min(observed.countReplicas(minRate), max(maxGrowthFactor*runningCount, surgeReplicaCount))
 	targetCount := min(d.requiredCount, observed.poolSize)
+	if observed.stripeDepth > 0 {
+		targetCount = min(targetCount, observed.limitStripedGrowth(minRate, runningCount))
+	}
 	// Further replicas would serve nobody, and download from members that are already late. The first ones keep the recovery's load off the members.
 	if observed.isRefused && runningCount > 0 && now.Sub(d.fetchedAt) > fetchLifetime {
 		targetCount = min(targetCount, runningCount)
@@ -279,9 +287,27 @@ func (t *demandTable) selectSettledProof(topic record.TopicID, latest *snapshot.
 	return d.offers[0].proof
 }
 
-// countReplicas returns the replicas of one region that lookupsPerSecond calls for. A member counts as half a replica,
-// because it also serves its cohort's other topics. From twice that load, the replicas take all of it.
+// limitStripedGrowth returns the most replicas that one step may reach. A late snapshot shows that the cohorts or the tree
+// lack CPU time, which downloads would reduce further. The step then adds only what the bandwidth of a busy server calls for.
+func (o observation) limitStripedGrowth(lookupsPerSecond float64, runningCount int) int {
+	neededCount := o.countReplicasWithReserve(lookupsPerSecond, 1)
+	switch {
+	case !o.isLate:
+		return max(neededCount, runningCount+runningCount/reserveStepDivisor)
+	case o.isBusy:
+		return max(neededCount, runningCount)
+	}
+	return max(o.reserveCount, runningCount)
+}
+
+// countReplicas returns the replicas of one region that lookupsPerSecond calls for.
 func (o observation) countReplicas(lookupsPerSecond float64) int {
+	return o.countReplicasWithReserve(lookupsPerSecond, stripedReserveFactor)
+}
+
+// countReplicasWithReserve is countReplicas with stripedFactor in place of stripedReserveFactor. A member counts as half a replica,
+// because it also serves its cohort's other topics. From twice that load, the replicas take all of it.
+func (o observation) countReplicasWithReserve(lookupsPerSecond, stripedFactor float64) int {
 	regionCount := max(o.regionCount, 1)
 	if o.scope.region == allRegions { // The seekers of all regions report to this server.
 		lookupsPerSecond /= float64(regionCount)
@@ -294,7 +320,9 @@ func (o observation) countReplicas(lookupsPerSecond float64) int {
 	}
 	serverCount := lookupsPerSecond * float64(lookupLength) / bytesPerSecond
 	replicaCount := min(max(2*serverCount-float64(o.memberCount)/float64(regionCount), 0), serverCount)
-	if o.population >= minSlowPopulation {
+	if o.population >= minSlowPopulation && o.stripeDepth > 0 {
+		replicaCount *= stripedFactor
+	} else if o.population >= minSlowPopulation {
 		replicaCount = max(replicaCount, min(surgeReserveFactor*replicaCount, float64(maxReserveFactor*follower.CountDirectReplicas(o.cohortSize, regionCount))))
 	}
 	if o.isBusy {

@@ -29,6 +29,9 @@ const (
 	standbyDuration = 5 * time.Minute
 	// A requested topic without a snapshot after startTimeout ranks like an empty one.
 	startTimeout = 10 * time.Second
+	// Servers stop their activations while no seeker can use a snapshot. Without one for activationEvidenceLifetime, a new replica
+	// beyond the reserve of a topic with stripes therefore downloads only complete snapshots.
+	activationEvidenceLifetime = 5 * time.Second
 
 	provisionInterval = 2 * time.Second
 )
@@ -226,6 +229,7 @@ func (s *Service) findAssignment(header *epoch.Header, topic record.TopicID, req
 		return nil, false
 	}
 	placement.Backbones = s.listBackbones(list)
+	placement.NeedsCompleteSnapshot = stripe.Depth > 0 && ownIndex >= list.reserveCount && time.Since(s.requests.getRequest(topic).activatedAt) > activationEvidenceLifetime
 	return &assignment{list.listScope, ownIndex, placement}, true
 }
 

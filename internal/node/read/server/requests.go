@@ -38,7 +38,8 @@ type followRequest struct {
 	replicaCount int
 	receivedAt   time.Time
 	// activators have sent the last activations, so they should hold the pages and the descriptor.
-	activators []netip.AddrPort
+	activators  []netip.AddrPort
+	activatedAt time.Time
 	// claimants holds the hosts of the latest claims since claimantsSince. previousClaimantCount is their number in the period before.
 	claimants             []limit.Host
 	claimantsSince        time.Time
@@ -89,6 +90,9 @@ func (t *requestTable) addClaim(topic record.TopicID, added claim, isReserved bo
 		}
 		r = &followRequest{}
 		t.requests[topic] = r
+	}
+	if added.activator.IsValid() {
+		r.activatedAt = now
 	}
 	if added.activator.IsValid() && !slices.Contains(r.activators, added.activator) {
 		r.activators = append([]netip.AddrPort{added.activator}, r.activators[:min(len(r.activators), maxActivatorCount-1)]...)

@@ -72,10 +72,12 @@ type sharedEstimate struct {
 	// needsReserve is set if servers are slow to start.
 	needsReserve atomic.Bool
 
-	mutex       sync.Mutex
-	load        loadEstimate
-	serverCount int
-	reportedAt  time.Time
+	mutex sync.Mutex
+	// stalledShare of the lookups is refused by the cohorts, and calls for no further server.
+	stalledShare float64
+	load         loadEstimate
+	serverCount  int
+	reportedAt   time.Time
 }
 
 func newSharedEstimate() *sharedEstimate {
@@ -112,12 +114,19 @@ func (e *sharedEstimate) addReport(reporter netip.AddrPort, weight, agreedCount 
 		}
 		return max(roundUpToGroup(observed.countReplicas(rate)), minSharedCount)
 	}
+	minRate = max(minRate*(1-e.stalledShare), min(minRate, minSharedRate))
 	if now.Sub(e.startedAt) < estimateDelay {
 		e.serverCount = max(e.serverCount, agreedCount, countServers(minRate))
 	} else {
 		e.serverCount = min(max(e.serverCount, countServers(minRate)), countServers(maxRate))
 	}
 	return e.serverCount
+}
+
+func (e *sharedEstimate) setStalledShare(share float64) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.stalledShare = share
 }
 
 func roundUpToGroup(slotCount int) int {
@@ -177,6 +186,7 @@ func (s *Service) handleProbeStripe(_ context.Context, client netip.AddrPort, pr
 	if index < message.EstimatorCount {
 		if replica != nil {
 			slot.estimate.needsReserve.Store(replica.CountRecords() >= minSlowPopulation)
+			slot.estimate.setStalledShare(replica.GetStalledShare())
 		}
 		serverCount = slot.estimate.addReport(client, int(probe.Weight), serverCount, egress)
 		expectsServer = expectsServer || serverCount > 0

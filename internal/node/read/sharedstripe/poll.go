@@ -27,7 +27,8 @@ const (
 	pollCallCount = 4
 	pollTimeout   = 3 * time.Second
 	// fallbackRoundCount rounds separate a child's polls of one cohort.
-	fallbackRoundCount = 2
+	// Each poll that yields no complete version doubles that interval, at most maxFallbackDoublingCount times.
+	fallbackRoundCount, maxFallbackDoublingCount = 2, 3
 	// In a quiet region, a replica verifies a member's first certificate, and then one in quietSampleInterval.
 	quietSampleInterval = 16
 )
@@ -41,6 +42,9 @@ type poller struct {
 	// member has supplied the last current state.
 	member   netip.AddrPort
 	polledAt time.Time
+	// failureCount consecutive fallback polls have yielded no complete version, and the next one waits for retryAt.
+	failureCount int
+	retryAt      time.Time
 }
 
 // runRootRound waits for the next half slot. At pollPhase it polls the cohorts with indexes, and otherwise those that have missed a round.
@@ -86,13 +90,22 @@ func (r *Replica) startFallbackPoll(cohortIndex int) {
 	if !parent.IsValid() {
 		interval = r.interval * 3 / 4
 	}
-	if time.Since(p.polledAt) < interval {
+	if !r.isOverdue(cohortIndex, time.Since(p.polledAt)) { // The cohort has recovered since that poll.
+		p.failureCount, p.retryAt = 0, time.Time{}
+	}
+	if time.Since(p.polledAt) < interval || time.Now().Before(p.retryAt) {
 		p.isRunning.Store(false)
 		return
 	}
 	r.goroutines.Go(func() {
 		defer p.isRunning.Store(false)
 		added := r.pollCohort(r.ctx, cohortIndex)
+		if added != nil && added.isComplete(r.client.Now()) || previous == nil {
+			p.failureCount, p.retryAt = 0, time.Time{}
+		} else {
+			p.failureCount = min(p.failureCount+1, maxFallbackDoublingCount)
+			p.retryAt = time.Now().Add(request.AddJitter(interval << p.failureCount))
+		}
 		if added == nil {
 			return
 		}

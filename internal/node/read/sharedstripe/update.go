@@ -64,6 +64,10 @@ func (r *Replica) runUpdates(ctx context.Context) {
 		if !r.IsReady() && r.store.isLoaded(indexes) {
 			r.isReady.Store(true)
 		}
+		if r.IsReady() {
+			stalled := slices.DeleteFunc(slices.Clone(indexes), func(index int) bool { return !r.isOverdue(index, epoch.MaxSnapshotAge*time.Millisecond) })
+			r.stalledShare.Store(new(float64(len(stalled)) / float64(len(indexes))))
+		}
 	}
 }
 

@@ -54,7 +54,7 @@ func (r *Replica) acceptUpdate(source netip.AddrPort, update *message.StateUpdat
 	}
 	added := &version{CertifiedState: snapshot.CertifiedState{Certificate: update.Certificate}, header: &signed.Header, view: view, source: source, isVerified: new(atomic.Bool)}
 	latest := r.store.getLatest(checkpoint.Cohort.Index)
-	isUsual := latest != nil && latest.getCohortID() == checkpoint.Cohort && !update.IsWhole && update.Certificate.IsComplete()
+	isUsual := latest != nil && latest.getCohortID() == checkpoint.Cohort && !update.IsWhole && (update.Certificate.IsComplete() || !latest.Certificate.IsComplete())
 	for i := range update.Changes {
 		added.unverifiedLength += update.Changes[i].ComputeLength()
 	}
