@@ -221,3 +221,25 @@ func countForgedOffers(network *readnet.TopicNetwork, replica *sharedstripe.Repl
 	}
 	return count
 }
+
+// Each root polls once per round. A child's polls are at least four rounds apart once it has backed off.
+func TestChildrenRarelyPollAStalledCohort(t *testing.T) {
+	const cohortCount, rootCount, roundCount = 2, 4, 32
+	runWithReplicas(t, cohortCount, isNobody, func(t *testing.T, network *readnet.TopicNetwork) {
+		replicas := network.ListSharedReplicas()
+		network.SetStalled(true)
+		time.Sleep(20 * time.Second)
+		before := sumStats(replicas)
+		time.Sleep(roundCount * roundTime)
+		pollCount := int(sumStats(replicas).PollCount - before.PollCount)
+		limit := cohortCount * (rootCount*(roundCount+1) + (len(replicas)-rootCount)*(roundCount/4+1))
+		if t.Logf("pollCount=%d, limit=%d", pollCount, limit); pollCount > limit {
+			t.Error("expected fewer polls")
+		}
+		for _, replica := range replicas {
+			if share := replica.GetStalledShare(); share != 1 {
+				t.Errorf("stalledShare=%g, expected 1", share)
+			}
+		}
+	})
+}
