@@ -56,6 +56,9 @@ func (v verifier) parseOffer(topic record.TopicID, proof *snapshot.IndexProof) (
 	if err := cmp.Or(v.checkLifetimes(proof), proof.VerifyTopicPath(s.header, topic)); err != nil {
 		return nil, err
 	}
+	if proof.GetLatestTimestamp()-proof.Certificate.Checkpoint.Timestamp > epoch.MaxSnapshotAge { // An early certificate would advance the expected recovery.
+		return v.VerifyCached(topic, proof)
+	}
 	pin := s.newPin(topic, proof)
 	pin.isUnverified = true
 	return pin, nil
