@@ -64,7 +64,10 @@ Six calls after any report would add 3.5. A busy replica that omitted a redundan
 Reserve replicas that are silent, or stale while the base replicas are current, cause no further call.
 
 **The first partial lookup after strict ones** had full coverage in all but one of 1,152 cases, with hinted liars that offered a narrow manifest at once or after 2 s. Without its own wave, 9 of 24 had the liars' manifest.
-It waits for at most 600 ms, so if the honest servers are slower than that, it still returns the liars' manifest, with its true coverage. We did not diagnose the one case.
+It waits for at most 600 ms, so if the honest servers are slower than that, it still returns the liars' manifest, with its true coverage.
+That one case recurred in 3 of about 3,700, with the same log each time. The strict search had drawn the members, so the seeker had the descriptor but no list pages. The partial search drew the replicas,
+and asked the slow liars for those pages, which delayed its wave by 1.1 s. Such a wave now waits 200 ms for pages, and then asks the members. With pages denied, 3 and 4 of 24 samples were narrow before, and 0 of 240 after.
+A seeker without the descriptor still needs it first: behind four slow liars, its wave ends after about 500 of the 600 ms at a round trip of 80 ms.
 Its search also confirmed the stall again, which postponed the next renewal: `TestStaleSnapshotIsNeverComplete` failed 7 of 40 runs. It now ends with its wave unless a renewal is due, and 117 of 117 passed.
 
 **Liars did not hold the growth.** A server judges only its own snapshot. With every fifth candidate silent, 80 replicas grew to 141 to 151 in 15 s, and stayed at 80 in a real stall.

@@ -46,6 +46,21 @@ The client's backoff had reached 5 s, so a poll could find the ticket due for re
 ## What failed
 
 The first change to the memory test averaged the growth over two batches. That gave 554 ± 78 bytes, because the authority's heap grows by 1.1 to 2.1 MB in a third batch, after 0.7 MB in the second.
-The cause is unknown: a bounded table that doubles, or a leak of 400 bytes per topic. The test does not run that batch.
+The test does not run that batch. Heap profiles of six batches show no leak, but three tables:
 
-`TestWritesAreVisibleThroughSplitMergeAndEpochChanges` runs in real time. It failed once, on cores that were oversubscribed about threefold; CI reserves six for it.
+| Table | Growth | Limit |
+|---|---|---|
+| The ledger's demand by shard | Steps of up to 1.4 MB, although it was empty at each reading. A Go map keeps its peak capacity, and deleted slots double that once | Twice the peak, in a replay of 1.5 million topics |
+| Recent releases | 0.4 and 0.8 MB in the second and third batch | Two minutes, and 32,768 entries |
+| Withdrawals, by design | 75 to 150 bytes per topic | 30 days, and 2^20 entries |
+
+The peak of the first depends on the machine's speed, so its step could fall into the measured batch and add 470 bytes per topic. The ledger now rebuilds that table when it has lost three quarters of its entries.
+The heap after a batch fell from 10.5 to 8.9 MB, and the authority's growth is 228 to 394 bytes per topic in six runs on shared cores.
+
+## Two margins that needed no change
+
+**`TestOverloadedUplinkKeepsGoodputAndRounds`** has fixed seeds, so a standard deviation does not describe it. Each case had at most three values of its p90, probably from the order of simultaneous calls.
+The worst was 176 or 204 ms in all 310 runs with one and four threads, and under the race detector.
+
+**`TestWritesAreVisibleThroughSplitMergeAndEpochChanges`** runs in real time, and CI reserves six cores for it. It passed on two cores and on one, with a longest delay of 2.0 to 2.5 s against its bound of 10 s.
+With a third of a core, it timed out waiting for a layout in three of three runs, without a wrong listing.

@@ -76,7 +76,11 @@ func (s *pinSearch) locateVerifiedServers(ctx context.Context) []request.Tier {
 		}
 	}
 	var pages sync.WaitGroup
-	if r.replicaSet != nil {
+	switch {
+	case r.replicaSet == nil:
+	case !s.isStrict && s.endWave != nil && s.stalePassCount == 0 && c.config.Resolver.FindCachedCohort(r.cohort) != nil:
+		c.waitForPages(ctx, r)
+	default:
 		pages.Go(func() { c.fetchBaseReplicas(ctx, r) })
 	}
 	c.config.Resolver.SearchDescriptor(ctx, r.cohort, resolver.SampleAddresses(r.holders, descriptorHolderCount), staleChainCount)
@@ -86,6 +90,17 @@ func (s *pinSearch) locateVerifiedServers(ctx context.Context) []request.Tier {
 		return nil
 	}
 	return []request.Tier{s.newUnaskedTier(replicas), request.NewTier(r.holders)}
+}
+
+// waitForPages is fetchBaseReplicas, which continues in the background after maxPageWait. The pages come from hinted
+// servers first, so slow liars could otherwise delay a wave beyond partialWaitTimeout.
+func (c *Client) waitForPages(ctx context.Context, r *route) {
+	const maxPageWait = partialWaitTimeout / 3
+	ctx, cancel := context.WithTimeout(ctx, maxPageWait)
+	defer cancel()
+	if c.tasks.startTask(DefaultTimeout, func(ctx context.Context) { defer cancel(); c.fetchBaseReplicas(ctx, r) }) {
+		<-ctx.Done()
+	}
 }
 
 // locateBaseReplicas obtains the base replicas of a split topic after overload replies, and reports whether it has any.

@@ -4,6 +4,8 @@ package seeker_test
 
 import (
 	"fmt"
+	"math"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -21,13 +23,19 @@ func TestSlowLiarsCannotChooseTheFirstPartialSample(t *testing.T) {
 	long.Require(t)
 	for _, idleDuration := range []time.Duration{0, 15 * time.Second} {
 		for _, liarDelay := range []time.Duration{0, 2 * time.Second} {
-			t.Run(fmt.Sprintf("idleDuration=%v,liarDelay=%v", idleDuration, liarDelay), func(t *testing.T) { checkFirstPartialSample(t, idleDuration, liarDelay) })
+			t.Run(fmt.Sprintf("idleDuration=%v,liarDelay=%v", idleDuration, liarDelay), func(t *testing.T) { checkFirstPartialSample(t, idleDuration, liarDelay, false) })
 		}
 	}
 }
 
-func checkFirstPartialSample(t *testing.T, idleDuration, liarDelay time.Duration) {
-	const maxNarrowCount = 4
+// No server has a list page, so the strict searches obtain the descriptor. Every peer refers to the liars, so the partial search spares the members.
+func TestMissingPagesDoNotDelayTheFirstPartialWave(t *testing.T) {
+	long.Require(t)
+	checkFirstPartialSample(t, 15*time.Second, 2*time.Second, true)
+}
+
+func checkFirstPartialSample(t *testing.T, idleDuration, liarDelay time.Duration, arePagesMissing bool) {
+	const maxNarrowCount = 2
 	runOnNetwork(t, hotTopicOptions, func(t *testing.T, network *readnet.Network) {
 		options := seeker.SampleOptions{Count: 10}
 		network.SetCondition(readnet.Condition{IsRecovering: true, AreReportsMissing: true, ReportedPrefix: epoch.RootPrefix.Children()[0]})
@@ -43,6 +51,11 @@ func checkFirstPartialSample(t *testing.T, idleDuration, liarDelay time.Duration
 		narrow = network.RenewCertificate(narrow)
 		offerNarrow := func(delay time.Duration) {
 			network.Intercept(func(peerIndex int, request, response []byte) []byte {
+				if arePagesMissing {
+					if response = denyPages(peerIndex, request, response); rpc.Pin.Matches(request) {
+						response = replaceReferrals(response, liars)
+					}
+				}
 				if !slices.Contains(liars, memnet.GetAddress(peerIndex)) {
 					return response
 				}
@@ -52,7 +65,9 @@ func checkFirstPartialSample(t *testing.T, idleDuration, liarDelay time.Duration
 				return response
 			})
 		}
-		offerNarrow(0)
+		if offerNarrow(0); arePagesMissing {
+			network.InterceptAuthorities(denyPages)
+		}
 		_, _ = sampleOnce(network, clients) // These strict lookups are refused.
 		time.Sleep(idleDuration)
 		offerNarrow(liarDelay)
@@ -66,4 +81,21 @@ func checkFirstPartialSample(t *testing.T, idleDuration, liarDelay time.Duration
 			t.Errorf("expected at most %d samples with a coverage below 1", maxNarrowCount)
 		}
 	})
+}
+
+func denyPages(_ int, request, response []byte) []byte {
+	if rpc.GetListPages.Matches(request) {
+		return rpc.EncodeError(rpc.ErrUnavailable)
+	}
+	return response
+}
+
+// replaceReferrals returns the pin response frame with replicas as its referrals, and the largest replica count.
+func replaceReferrals(frame []byte, replicas []netip.AddrPort) []byte {
+	response, err := rpc.Pin.DecodeResponse(frame)
+	if err != nil {
+		return frame
+	}
+	response.Referrals.ReplicaCount, response.Referrals.Replicas = math.MaxUint16, replicas
+	return rpc.Pin.EncodeResponse(response)
 }
