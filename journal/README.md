@@ -168,6 +168,7 @@ A *measurement* describes the commit that it names. [The specification](../spec/
 | [ci](ci.md) | Three phases on reserved cores | Stands |
 | [test-margins](test-margins.md) | How far each random quantity is from its test's bound | Measurement |
 | [promises-checked](promises-checked.md) | An independent check of the promises | Measurement |
+| [test-networks](test-networks.md) | Why there are five in-process test networks, and not three | Stands |
 
 ## Measurements
 

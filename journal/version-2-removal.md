@@ -44,13 +44,13 @@ No authority votes for a lower version, and `authority set` refuses one.
 
 ## The provider did not shrink
 
-The aim was fewer lines in `provider` and `registration` than in the third release. The checks for version 2 are all needed, a search for repeated lines found only imports, and no function is unreachable.
+The aim was fewer lines in `provider` and `registration` than in the third release. The checks for version 2 are all needed, a search for repeated lines found only imports, and the 5% of statements that the tests miss are error paths and races.
 
 | Lines | Third release | Now |
 |---|---|---|
 | The restart rules | 749 | 761 |
-| The rest of `provider` | 2,379 | 2,408 |
-| The rest of `registration` | 1,369 | 1,515 |
+| The rest of `provider` | 2,379 | 2,410 |
+| The rest of `registration` | 1,369 | 1,565 |
 
-The last row grew by the handling of replaced cohorts and provisional receipts. The first can shrink only without version 3, whose records have no content version: `version1.go`, the state *ambiguous* and the guess of a default address go with it.
+The last row grew by the handling of replaced cohorts, provisional receipts and late renewals. The first can shrink only without version 3, whose records have no content version: `version1.go`, the state *ambiguous* and the guess of a default address go with it.
 Merging files would save only their import lists, and was not done.
