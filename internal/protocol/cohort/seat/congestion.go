@@ -26,6 +26,13 @@ const minBacklogWriteCount = 25
 // smallBatchLength, in bytes, bounds a batch while rounds outlast the voting window.
 const smallBatchLength = 8_000
 
+// One serial round at a time saves 20 to 50 writes per second, and minOverlapRecordCount default leases need 23. Such a cohort
+// keeps two open while they take under maxOverlapDelay ms. If they compete for a CPU, they soon take longer.
+const (
+	minOverlapRecordCount = 3_500
+	maxOverlapDelay       = 2_500
+)
+
 // congestion is a coordinator's evidence that the cohort's rounds are slow for lack of CPU time. Parallel rounds then
 // delay each other beyond the voting window, and probes cannot space them, because notices wait as long as pings.
 //
@@ -66,6 +73,12 @@ func (c *coordinator) runsSerialRounds() bool {
 	return c.builder.isCongested() && c.builder.writes.pool.Len() > 0 && !c.lifetime.isSealed && !c.builder.hasHandover()
 }
 
+// mayOverlapRounds reports whether a serial turn has a backlog beyond the claims in claimed, and members have the time for a second round.
+func (c *coordinator) mayOverlapRounds(claimed claimedState) bool {
+	return c.congestion.roundDelay < maxOverlapDelay && claimed.state.RecordCount() >= minOverlapRecordCount && c.runsSerialRounds() &&
+		c.builder.hasBacklog(claimed, c.turn.slot)
+}
+
 // yieldsToEarlyRound reports whether a backup that has run late must omit a round with the next slot's timestamp, because
 // another seat has one. Members hold such requests, so no probe finds them busy, and then process them all at once.
 // A liar can announce such a round, so no backup yields in a stall, where members sign once for all coordinators.
@@ -86,7 +99,8 @@ type yieldedTurn struct {
 
 // awaitSerialTurn returns when the turn may start a round, which is after its slot unless it has rank 0. It yields to
 // the rounds of earlier slots' rank 0, but not to the seats to which it yielded its previous turn if that turn's writes are still unsaved.
-func (c *coordinator) awaitSerialTurn(state poolState) (readyAt int64) {
+// With mayOverlap it does not yield to a single round.
+func (c *coordinator) awaitSerialTurn(state poolState, mayOverlap bool) (readyAt int64) {
 	slot := c.turn.slot
 	if c.turn.rank > 0 {
 		return slot + c.slotDuration()
@@ -96,7 +110,7 @@ func (c *coordinator) awaitSerialTurn(state poolState) (readyAt int64) {
 		ignored = c.yielded.seats
 	}
 	seats := slices.DeleteFunc(c.pacer.listBusyLeaders(slot), func(seat int) bool { return slices.Contains(ignored, seat) })
-	if len(seats) == 0 {
+	if len(seats) == 0 || len(seats) == 1 && mayOverlap {
 		return 0
 	}
 	if c.yielded.slot != slot {

@@ -143,3 +143,44 @@ func measureReceiptsUnderLiars(t *testing.T) (delays []int64) {
 	}
 	return delays
 }
+
+// A round takes 1.7 s on the links, and a pause in every slot makes timers late. One round at a time would then certify a batch in every second slot.
+func TestLargeCohortOverlapsSerialRoundsWithDifferentWrites(t *testing.T) {
+	long.Require(t)
+	t.Parallel()
+	const recordCount, slotCount, batchEntryCount = 3_600, 12, 157
+	c, nodes := newRunningCluster(t, 4)
+	providers := c.registerProviders(nodes, recordCount, 0)
+	c.runFor(lease / 3)
+	c.processor = &processor{delaysTimers: true, ballots: map[ballot]bool{}}
+	for index := range int64(3 * slotCount) {
+		c.schedule(c.now-c.now%slotDuration+index*slotDuration-50, func() { c.processor.freeAt = float64(c.now + 200) })
+	}
+	c.isDelivered = func(_, _ *node, body *message.SeatMessage) bool { return body.Vote == nil }
+	c.runFor(4 * slotDuration)
+	var renewals []snapshot.Entry
+	for _, p := range providers {
+		renewals = append(renewals, p.signEntry(c.now, lease))
+		for _, n := range nodes {
+			n.submitEntry(renewals[len(renewals)-1], false)
+		}
+	}
+	c.isDelivered, c.extraDelay = nil, 800-linkDelay
+	countSaved := func() (count int) {
+		_, state := nodes[0].seat.View().GetLatest()
+		for _, entry := range renewals {
+			if state.Covers(&nodes[0].config.Header.Layout, entry) {
+				count++
+			}
+		}
+		return count
+	}
+	c.runFor(slotCount * slotDuration)
+	previousCount := countSaved()
+	c.runFor(slotCount * slotDuration)
+	savedCount := countSaved() - previousCount
+	t.Logf("savedCount=%d", savedCount)
+	if savedCount < 3*slotCount*batchEntryCount/4 {
+		t.Errorf("savedCount=%d in slotCount=%d, expected a batch of %d in three of four slots", savedCount, slotCount, batchEntryCount)
+	}
+}

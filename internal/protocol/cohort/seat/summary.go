@@ -11,6 +11,8 @@ type requestSummary struct {
 	hasImports bool
 	// hasLaterBatch is set if the batch of a later rank has no certificate yet.
 	hasLaterBatch bool
+	// mayOverlap is set for a serial turn that can add a batch of other writes to an open round.
+	mayOverlap bool
 	// state is the head with the records that they have claimed.
 	state claimedState
 }

@@ -37,7 +37,7 @@ func (c *coordinator) takeTurn() (readyAt int64) {
 	}
 	adequate := c.findAdequateCertificate(required)
 	others, preceding := c.summarizeRequests(head), c.pacer.summarizePreceding(&c.turn, c.isStalled())
-	if c.turn.rank == 0 {
+	if others.mayOverlap = c.turn.rank == 0 && c.mayOverlapRounds(others.state); c.turn.rank == 0 && !others.mayOverlap {
 		clear(others.state.claims) // liars must not be able to reserve a write against every honest turn
 	}
 	isCrowded := c.isCrowded(others.batchCount)
@@ -59,7 +59,7 @@ func (c *coordinator) takeTurn() (readyAt int64) {
 // awaitMembers returns when the members can take another round. Its result is that of takeTurn.
 func (c *coordinator) awaitMembers(others requestSummary, preceding precedingRounds) (readyAt int64) {
 	if c.runsSerialRounds() {
-		return c.awaitSerialTurn(others.state.poolState)
+		return c.awaitSerialTurn(others.state.poolState, others.mayOverlap)
 	}
 	if c.yieldsToEarlyRound() {
 		return c.turn.slot + c.slotDuration()
