@@ -63,8 +63,7 @@ func (d *directoryCache) FindCohort(id epoch.CohortID) *epoch.Cohort {
 	cohort, _ := resolver.GetCachedCohort(header, id.Index)
 	if cohort == nil {
 		d.startFetch(id, func(ctx context.Context) error {
-			_, err := resolver.GetCohort(ctx, header, id.Index)
-			return err
+			return resolver.FetchSeatDescriptor(ctx, id, &header.Cohorts[id.Index])
 		})
 	}
 	return cohort

@@ -22,16 +22,16 @@ func newLoadedCohort(b *testing.B, recordCount int) *loadedCohort {
 	c, nodes := newRunningCluster(b, 4)
 	l := &loadedCohort{cluster: c, providers: c.registerProviders(nodes, recordCount, 0)}
 	c.lossRate = 0.005
-	l.scheduleRotation()
+	l.scheduleRotation(25_000)
 	c.runFor(40_000)
 	stopNodes(nodes...)
 	return l
 }
 
-// scheduleRotation starts the next cohort in 25 s. Its members share no verification result.
-func (l *loadedCohort) scheduleRotation() {
+// scheduleRotation starts the next cohort after lead ms. Its members share no verification result.
+func (l *loadedCohort) scheduleRotation(lead int64) {
 	var members []*node
-	activatesAt := l.now + 25_000
+	activatesAt := l.now + lead
 	for index, n := range l.addCohort(activatesAt, 160) {
 		stopNodes(n)
 		if index%5 != 2 {
@@ -144,6 +144,32 @@ func BenchmarkBusyHosts(b *testing.B) {
 	}
 }
 
+// BenchmarkHandoverOnBusyHosts reports the time from a successor's activation to its first complete checkpoint. The delays
+// are those of BenchmarkBusyHosts. The seats have no driver, so nothing compresses or sheds their pages.
+func BenchmarkHandoverOnBusyHosts(b *testing.B) {
+	const lead, writesPerSecond = 10_500, 47
+	for _, recordCount := range []int{2_500, 7_000} {
+		for _, delay := range []float64{30, 100, 200} {
+			b.Run(fmt.Sprintf("recordCount=%d/delay=%g", recordCount, delay), func(b *testing.B) {
+				for b.Loop() {
+					l := newLoadedCohort(b, recordCount)
+					l.extraDelay, l.meanSchedulingDelay = linkDelay, delay
+					l.runFor(slotDuration - l.now%slotDuration)
+					previousCount, activatesAt := len(l.members), l.now+lead
+					l.scheduleRotation(lead)
+					for index, p := range l.providers[:writesPerSecond*40] {
+						entry := p.signEntry(l.now+int64(index)*1_000/writesPerSecond, lease)
+						l.schedule(entry.Record.IssuedAt(), func() { l.submitUntilSaved(entry, func(int64) {}) })
+					}
+					l.members = l.members[previousCount:]
+					l.waitUntil(90_000, "a complete checkpoint", func() bool { return l.findLatestCompleteTimestamp() > 0 })
+					b.ReportMetric(float64(l.now-activatesAt), "gap-ms")
+				}
+			})
+		}
+	}
+}
+
 // BenchmarkCohort runs the seats without sockets and disks. Only "cores" depends on the machine.
 func BenchmarkCohort(b *testing.B) {
 	for _, test := range []struct {
@@ -162,7 +188,7 @@ func BenchmarkCohort(b *testing.B) {
 			for b.Loop() {
 				l := newLoadedCohort(b, test.recordCount)
 				if test.isRotated {
-					l.scheduleRotation()
+					l.scheduleRotation(25_000)
 				}
 				l.measureWrites(b, 50_000, test.writesPerSecond, func(index int) *provider {
 					if test.isFirstRecord {

@@ -130,7 +130,7 @@ func (f *imageFetcher) startJob(request imageRequest) *imageJob {
 		config.Servers = listSigners(cohort, request.certificate)
 	}
 	if request.purpose == forPrefetch {
-		config.Concurrency = prefetchConcurrency
+		config.Concurrency, config.TargetTime = prefetchConcurrency, f.startsAt-prefetchTargetLead
 	} else { // An unfinished prefetch would ask for the same pages at the same time.
 		for _, job := range f.jobs {
 			job.owners = slices.DeleteFunc(job.owners, func(owner imageOwner) bool { return owner.purpose == forPrefetch && owner.source == checkpoint.Cohort })

@@ -11,6 +11,8 @@ import (
 const (
 	firstPassLead  = 24_000
 	secondPassLead = 5_000
+	// prefetchTargetLead leaves a slow first pass 2 s before the second one.
+	prefetchTargetLead = secondPassLead + 2_000
 	// A second pass that starts after minSecondPassLead would compete with the seal's round.
 	minSecondPassLead = 2_000
 )

@@ -41,6 +41,8 @@ type Config struct {
 	// Concurrency is the initial and the least number of queries in flight. Fast responses raise it up to MaxConcurrency, which can be 0.
 	Concurrency, MaxConcurrency int
 	Random                      *rand.Rand
+	// TargetTime is when the image should be complete, or 0. A download that will meet it lowers its concurrency, which spares the servers' uplinks.
+	TargetTime int64
 	// MinHedgeDelay, in milliseconds, spares the downlink if no round waits for the image. It can be 0.
 	MinHedgeDelay int64
 }
@@ -199,13 +201,13 @@ func (d *Download) FinishQuery(now int64, query *Query, response *message.FetchR
 	}
 	d.hedgeDelay = min(max(2*(now-query.sentAt), minHedgeDelay), maxHedgeDelay)
 	if len(query.Request.Pages) > 0 {
-		d.adjustConcurrency(now - query.sentAt)
+		d.adjustConcurrency(now, now-query.sentAt)
 	}
 }
 
-func (d *Download) adjustConcurrency(responseTime int64) {
-	step := 1
-	if responseTime > maxFastResponseTime {
+func (d *Download) adjustConcurrency(now, responseTime int64) {
+	step, finishesAt := 1, now+int64(len(d.missing))*responseTime/int64(d.concurrency)
+	if responseTime > maxFastResponseTime || finishesAt < d.config.TargetTime {
 		step = -1
 	}
 	d.concurrency = max(min(d.concurrency+step, d.config.MaxConcurrency), d.config.Concurrency)

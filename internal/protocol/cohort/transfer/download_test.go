@@ -133,25 +133,26 @@ func TestLyingServersCannotAlterState(t *testing.T) {
 	}
 }
 
-func TestConcurrencyFollowsTheResponseTime(t *testing.T) {
-	const minConcurrency, maxConcurrency = 2, 8
+func TestConcurrencyFollowsTheResponseTimeAndTheTargetTime(t *testing.T) {
 	scope := newScope(epoch.Layout{CohortCount: 1})
 	source := transfer.NewImage(snapshot.State{}.Merge(scope, newEntries(t, 12_000, 1, record.Content{}), 0), transfer.Metadata{})
-	download := transfer.NewDownload(1, transfer.Config{
-		Inventory: source.Digest(), Scope: scope, Cache: &transfer.Cache{}, Servers: []netip.AddrPort{netip.AddrPortFrom(netip.IPv6Loopback(), 1)},
-		Concurrency: minConcurrency, MaxConcurrency: maxConcurrency, Random: rand.New(rand.NewPCG(1, 1)),
-	})
-	now, queryCounts := int64(1), []int(nil)
-	for _, responseTime := range []int64{300, 300, 300, 300, 1_200, 1_200, 300, 300} {
-		queries, _ := download.StartQueries(now)
-		now += responseTime
-		for _, query := range queries {
-			download.FinishQuery(now, query, source.Serve(query.Request))
+	for targetTime, expected := range map[int64][]int{0: {1, 2, 4, 8, 8, 2, 2, 4}, 60_000: {1, 2, 2, 2, 2, 2, 2, 2}} {
+		download := transfer.NewDownload(1, transfer.Config{
+			Inventory: source.Digest(), Scope: scope, Cache: &transfer.Cache{}, Servers: []netip.AddrPort{netip.AddrPortFrom(netip.IPv6Loopback(), 1)},
+			Concurrency: 2, MaxConcurrency: 8, TargetTime: targetTime, Random: rand.New(rand.NewPCG(1, 1)),
+		})
+		now, queryCounts := int64(1), []int(nil)
+		for _, responseTime := range []int64{300, 300, 300, 300, 1_200, 1_200, 300, 300} {
+			queries, _ := download.StartQueries(now)
+			now += responseTime
+			for _, query := range queries {
+				download.FinishQuery(now, query, source.Serve(query.Request))
+			}
+			queryCounts = append(queryCounts, len(queries))
 		}
-		queryCounts = append(queryCounts, len(queries))
-	}
-	if expected := []int{1, minConcurrency, 4, maxConcurrency, maxConcurrency, minConcurrency, minConcurrency, 4}; !slices.Equal(queryCounts, expected) {
-		t.Errorf("queryCounts=%d, expected %d", queryCounts, expected)
+		if !slices.Equal(queryCounts, expected) {
+			t.Errorf("targetTime=%d: queryCounts=%d, expected %d", targetTime, queryCounts, expected)
+		}
 	}
 }
 
