@@ -77,8 +77,26 @@ func (r *Resolver) FetchCohort(ctx context.Context, id epoch.CohortID, info *epo
 	if cohort != nil {
 		return cohort, nil
 	}
+	q := r.buildDescriptorQuery(id, info, holders)
+	err := r.deferPrefetch(ctx, info, q)
+	if err == nil {
+		err = r.runQueryOnce(ctx, info.Descriptor, q)
+	}
+	if cohort, _ = r.GetCachedDescriptor(info); cohort == nil {
+		return nil, fmt.Errorf("resolve descriptor: cohort=%s: %w", id, cmp.Or(err, ErrNotFound))
+	}
+	return cohort, nil
+}
+
+// FetchSeatDescriptor caches the descriptor of the cohort with id, whose verified entry is info. Unlike FetchCohort it
+// does not wait for a share of the lead time, all of which a seat needs for the transfer of a large state.
+func (r *Resolver) FetchSeatDescriptor(ctx context.Context, id epoch.CohortID, info *epoch.CohortInfo) error {
+	return r.runQueryOnce(ctx, info.Descriptor, r.buildDescriptorQuery(id, info, nil))
+}
+
+func (r *Resolver) buildDescriptorQuery(id epoch.CohortID, info *epoch.CohortInfo, holders []netip.AddrPort) *query {
 	digest := info.Descriptor
-	q := &query{
+	return &query{
 		request: message.ResolveRequest{Descriptor: &digest},
 		info:    info,
 		// The first round trip obtains an address token.
@@ -86,14 +104,6 @@ func (r *Resolver) FetchCohort(ctx context.Context, id epoch.CohortID, info *epo
 		hints:       slices.Concat(holders, r.sampleHolders(id, info)),
 		isSatisfied: func() bool { return r.descriptors.getDescriptor(digest) != nil },
 	}
-	err := r.deferPrefetch(ctx, info, q)
-	if err == nil {
-		err = r.runQueryOnce(ctx, digest, q)
-	}
-	if cohort, _ = r.GetCachedDescriptor(info); cohort == nil {
-		return nil, fmt.Errorf("resolve descriptor: cohort=%s: %w", id, cmp.Or(err, ErrNotFound))
-	}
-	return cohort, nil
 }
 
 // sampleHolders returns peers that should have the descriptor of the cohort with id: its members

@@ -95,7 +95,7 @@ func (b *batchBuilder) buildBatch(head *lane.Version, claimed claimedState) (bat
 	}
 	handoverEntries, images := b.importer.listReadyEntries()
 	var selected mempool.Batch
-	if len(images) == 0 { // writes would delay the import, and cannot be compressed before it
+	if len(images) == 0 && !b.importer.awaitsLargeSeal() { // writes would delay the import, and cannot be compressed before it
 		selected = b.selectWrites(claimed, head.Timestamp, lane.MaxBatchLength-len(codec.Encode(&handoverEntries)))
 	}
 	if len(selected.Entries) == 0 && handoverEntries.IsEmpty() {

@@ -93,6 +93,28 @@ func TestMembersFetchTheSealBeforeItsImportIsProposed(t *testing.T) {
 	}
 }
 
+// The old cohort cannot seal, so its successor stops expecting the seal after deferral, and then saves the write.
+func TestWritesWaitForTheImportOfALargeState(t *testing.T) {
+	t.Parallel()
+	const recordCount, lead, deferral = 1_000, 6_000, 6_000
+	c, nodes := newRunningCluster(t, 4)
+	c.registerProviders(nodes, recordCount, 0)
+	c.runFor(slotDuration - c.now%slotDuration)
+	successors, activatesAt, earlyWriteCount := c.addCohort(c.now+lead, 4), c.now+lead, 0
+	c.isDelivered = func(_, _ *node, body *message.SeatMessage) bool {
+		if body.Request != nil && body.Request.Content != nil && c.now < activatesAt+deferral {
+			earlyWriteCount++
+		}
+		return body.Request == nil || !body.Request.IsSeal
+	}
+	c.runFor(lead)
+	successors[0].submitEntry(c.newEntry(recordCount), false)
+	successors[0].waitForTopic(15_000, recordCount+1, false)
+	if earlyWriteCount > 0 {
+		t.Errorf("earlyWriteCount=%d within deferral=%d ms, expected 0", earlyWriteCount, deferral)
+	}
+}
+
 func TestSplitAndMergeMoveEachRecordToItsOwner(t *testing.T) {
 	t.Parallel()
 	const recordCount = 1_000

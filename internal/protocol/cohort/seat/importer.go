@@ -28,6 +28,13 @@ const (
 	maxPollDelay = 3_000
 )
 
+// The download of a seal with minLargeRecordCount records can outlast the handover's slots. It precedes the lane's
+// writes for up to maxWriteDeferral milliseconds.
+const (
+	minLargeRecordCount = 1_000
+	maxWriteDeferral    = 15_000
+)
+
 // offer is a verified certificate of a gap's source, with the import that it becomes once its image has arrived.
 type offer struct {
 	certificate *snapshot.Certificate // nil for an ancestry import
@@ -46,6 +53,8 @@ type gapSource struct {
 	fence             *message.ImportedFence
 	// maySeal is set once a poll has returned a seal, or a checkpoint from less than stateRetention before endedAt.
 	maySeal bool
+	// isLarge is set if the latest verified certificate has minLargeRecordCount records.
+	isLarge bool
 }
 
 // importer prepares the imports and fences that close the gaps of the state. Only coordinators use it.
@@ -144,6 +153,7 @@ func (i *importer) pollSource(source *gapSource) {
 // recordOffer keeps a checkpoint that arrives before checkpointImportDelay only while the source seems to have stalled.
 func (i *importer) recordOffer(source *gapSource, kind handover.ImportKind, verified *snapshot.Certificate) {
 	source.offers[kind] = offer{certificate: verified}
+	source.isLarge = verified.Checkpoint.RecordCount >= minLargeRecordCount
 	source.maySeal = source.maySeal || kind == handover.KindSeal || verified.Checkpoint.Timestamp > source.endedAt-stateRetention
 	if source.maySeal && i.now < source.endedAt+checkpointImportDelay {
 		source.offers[handover.KindCheckpoint] = offer{}
@@ -220,6 +230,17 @@ func (i *importer) buildImport(source epoch.CohortID, o *offer) (message.Import,
 		return i.ancestry.BuildAncestryImport(i.Directory, source)
 	}
 	return i.ancestry.BuildImport(i.Directory, o.certificate, o.image.Metadata().Gaps)
+}
+
+// awaitsLargeSeal reports whether a large seal is expected, or its download makes progress. A write before its import gets no
+// receipt, needs its ticket to be verified, and keeps the lane from proposing that import.
+func (i *importer) awaitsLargeSeal() bool {
+	return slices.ContainsFunc(i.sources, func(source *gapSource) bool {
+		seal := &source.offers[handover.KindSeal]
+		isExpected := source.maySeal && i.now < source.endedAt+checkpointImportDelay
+		isArriving := seal.certificate != nil && !seal.isStalled && i.now < source.endedAt+maxWriteDeferral
+		return source.isLarge && seal.image == nil && (isExpected || isArriving)
+	})
 }
 
 // listReadyEntries returns the best prepared import of each source, the fences that shorten a gap,
