@@ -20,10 +20,14 @@ import (
 	"example.com/cohortnet/internal/testing/testnet"
 )
 
-var cohortSize = flag.Int("cohort-size", epoch.DefaultParameters().CohortSize, "seats per cohort in BenchmarkOperations")
+var (
+	cohortSize      = flag.Int("cohort-size", epoch.DefaultParameters().CohortSize, "seats per cohort in the benchmarks")
+	largePopulation = flag.Int("provider-count", 30_000, "providers of the large topic in the benchmarks")
+)
 
 // workload is a topic and the three interfaces through which it is used.
 type workload struct {
+	network    *testnet.Network
 	topic      string
 	population int
 	providerID string
@@ -34,31 +38,46 @@ type workload struct {
 	apiFlag, genesisFlag string
 }
 
-// BenchmarkOperations times each operation through Go, HTTP and the command line, over loopback,
-// on a network of four cohorts with default parameters.
-func BenchmarkOperations(b *testing.B) {
-	w := workload{binary: filepath.Join(b.TempDir(), "cohortnet")}
+// startWorkload starts a network of four cohorts on loopback. Its parameters are the defaults,
+// except that the cohorts' capacity grows with a large topic that they could not hold.
+func startWorkload(b *testing.B) *workload {
+	const cohortCount = 4
+	w := &workload{binary: filepath.Join(b.TempDir(), "cohortnet")}
 	requireNoError(b, exec.Command("go", "-C", "..", "build", "-o", w.binary, "./cmd/cohortnet").Run())
-	network := testnet.Start(b, testnet.Options{PeerCount: *cohortSize, Parameters: func(p *epoch.Parameters) {
-		p.CohortSize, p.CohortCount, p.RoundInterval = *cohortSize, 4, epoch.DefaultParameters().RoundInterval
+	w.network = testnet.Start(b, testnet.Options{PeerCount: *cohortSize, Parameters: func(p *epoch.Parameters) {
+		p.CohortSize, p.CohortCount, p.RoundInterval = *cohortSize, cohortCount, epoch.DefaultParameters().RoundInterval
+		// A cohort defers new providers at twice its capacity.
+		if *largePopulation > 2*cohortCount*p.CohortCapacity {
+			p.CohortCapacity = 2 * *largePopulation / cohortCount
+		}
 	}})
-	w.node = must(cohortnet.New(cohortnet.Config{Genesis: network.Genesis, Mode: cohortnet.ModeProvide, DataDirectory: b.TempDir(), ListenAddress: "127.0.0.1:0"}))
+	w.node = must(cohortnet.New(cohortnet.Config{Genesis: w.network.Genesis, Mode: cohortnet.ModeProvide, DataDirectory: b.TempDir(), ListenAddress: "127.0.0.1:0"}))
 	b.Cleanup(func() { requireNoError(b, w.node.Close()) })
-	url := serveAPI(b, network.AddProviders("unused", 1)[0])
-	w.client, w.apiFlag, w.genesisFlag = must(httpapi.NewClient(url, "")), "--api="+url, "--genesis="+network.GenesisPath()
+	url := serveAPI(b, w.network.AddProviders("unused", 1)[0])
+	w.client, w.apiFlag, w.genesisFlag = must(httpapi.NewClient(url, "")), "--api="+url, "--genesis="+w.network.GenesisPath()
+	return w
+}
 
-	for _, w.population = range []int{10, 30_000} {
+// waitForTopic returns once w.topic is complete and split, and sets w.providerID.
+func (w *workload) waitForTopic(b *testing.B) {
+	testnet.WaitUntil(b, testnet.Timeout, "the topic is complete and split", func() bool {
+		sample, err := w.client.Sample(b.Context(), w.topic, api.SampleQuery{Count: 1})
+		described, otherErr := w.node.DescribeTopic(b.Context(), w.topic)
+		if errors.Join(err, otherErr) != nil || int(min(sample.Population, described.Population)) < w.population {
+			return false
+		}
+		w.providerID = sample.Providers[0].ProviderID
+		return len(sample.Shards)*w.network.Genesis.Parameters.SplitThreshold >= w.population
+	})
+}
+
+// BenchmarkOperations times each operation through Go, HTTP and the command line.
+func BenchmarkOperations(b *testing.B) {
+	w := startWorkload(b)
+	for _, w.population = range []int{10, *largePopulation} {
 		w.topic = fmt.Sprint(w.population)
-		network.ImportProviders(w.topic, w.population)
-		testnet.WaitUntil(b, testnet.Timeout, "the topic is complete and split", func() bool {
-			sample, err := w.client.Sample(b.Context(), w.topic, api.SampleQuery{Count: 1})
-			described, otherErr := w.node.DescribeTopic(b.Context(), w.topic)
-			if errors.Join(err, otherErr) != nil || int(min(sample.Population, described.Population)) < w.population {
-				return false
-			}
-			w.providerID = sample.Providers[0].ProviderID
-			return len(sample.Shards)*network.Genesis.Parameters.SplitThreshold >= w.population
-		})
+		w.network.ImportProviders(w.topic, w.population)
+		w.waitForTopic(b)
 		b.Run(w.topic+"/Go", w.timeGo)
 		b.Run(w.topic+"/HTTP", w.timeHTTP)
 		b.Run(w.topic+"/CLI", func(b *testing.B) { w.timeCommands(b, w.apiFlag) })

@@ -24,6 +24,11 @@ import (
 // ImportProviders saves count records under topic with the longest lease, without running a peer
 // for each. It first obtains all their tickets, from which the directory decides the splits.
 func (n *Network) ImportProviders(topic string, count int) {
+	n.ImportCustomProviders(topic, count, func(int, record.PublicKey, *record.Content) {})
+}
+
+// ImportCustomProviders is ImportProviders with records that editContent changes before they are signed. It calls editContent concurrently.
+func (n *Network) ImportCustomProviders(topic string, count int, editContent func(index int, provider record.PublicKey, content *record.Content)) {
 	// Every seat verifies every record, and all of them share this process's cores. A round must not
 	// take them longer than the protocol's timeouts.
 	const verificationsPerCore = 4_000
@@ -35,11 +40,13 @@ func (n *Network) ImportProviders(topic string, count int) {
 	submissions.SetLimit(concurrency)
 	for index, ticket := range tickets {
 		submissions.Go(func() error {
-			now := time.Now().UnixMilli()
-			signed, err := record.Sign(fixture.DeriveKey("provider", index), record.Content{
+			now, key := time.Now().UnixMilli(), fixture.DeriveKey("provider", index)
+			content := record.Content{
 				Network: n.Genesis.NetworkID(), Topic: topicID, IssuedAt: now, ExpiresAt: now + n.Genesis.Parameters.MaxLease,
 				Addresses: []string{"/ip4/192.0.2.1/udp/4001/quic-v1"},
-			})
+			}
+			editContent(index, record.GetPublicKey(key), &content)
+			signed, err := record.Sign(key, content)
 			if err != nil {
 				return err
 			}
