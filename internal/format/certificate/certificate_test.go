@@ -198,3 +198,30 @@ func BenchmarkVerifyPossession(b *testing.B) {
 		}
 	}
 }
+
+// BenchmarkFirstFlaggedCertificate verifies the two claims of a certificate of 160 seats with no key decompressed.
+func BenchmarkFirstFlaggedCertificate(b *testing.B) {
+	const cohortSize, flaggedCount, signerCount = 160, 25, 115
+	peers := fixture.NewPeers(cohortSize)
+	publicKeys := make([]certificate.PublicKey, cohortSize)
+	for seat, peer := range peers {
+		publicKeys[seat] = peer.SeatKey.PublicKey()
+	}
+	aggregateKey, _ := certificate.AggregateKeys(publicKeys)
+	signClaim := func(message []byte, firstSeat, endSeat int) certificate.Claim {
+		collector := certificate.NewCollector(certificate.NewKeySet(publicKeys, aggregateKey), message)
+		for seat := firstSeat; seat < endSeat; seat++ {
+			collector.Add(seat, peers[seat].SeatKey.Sign(message))
+		}
+		multisignature, _ := collector.Aggregate()
+		return certificate.Claim{Message: message, Multisignature: multisignature}
+	}
+	flagged, complete := signClaim([]byte("flagged"), 0, flaggedCount), signClaim([]byte("complete"), flaggedCount, signerCount)
+	for b.Loop() {
+		keys := certificate.NewKeySet(publicKeys, aggregateKey)
+		flagged.Keys, complete.Keys = keys, keys
+		if err := certificate.Verify(flagged, complete); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
