@@ -10,7 +10,6 @@ import (
 	"example.com/cohortnet/internal/format/snapshot"
 	"example.com/cohortnet/internal/network/request"
 	"example.com/cohortnet/internal/network/rpc"
-	"example.com/cohortnet/internal/network/stack"
 	"example.com/cohortnet/internal/network/transport"
 	"example.com/cohortnet/internal/protocol/registration"
 )
@@ -31,7 +30,6 @@ func (w *worker) startCalls(calls []registration.Call) {
 
 // performCalls sends the request that calls share, and passes each outcome to core on the worker's goroutine.
 func (w *worker) performCalls(core *registration.Registration, calls []registration.Call) {
-	stack.Reserve()
 	var recipients []netip.AddrPort
 	for _, call := range calls {
 		recipients = append(recipients, call.Recipient)
