@@ -66,6 +66,7 @@ A *measurement* describes the commit that it names. [The specification](../spec/
 | Entry | Subject | Today |
 |---|---|---|
 | [registration](registration.md) | Fan-out, escalation and address changes | Stands, except restarts: see [content-version](content-version.md) |
+| [renewal-backoff](renewal-backoff.md) | A late renewal signs and calls less until its escalation | Stands |
 | [provider-state](provider-state.md) | The saved advertisement is kept apart from pending requests | Stands, except its first rule: see [content-version](content-version.md) |
 | [restore-during-gap](restore-during-gap.md) | A restored provider waits for a gap | Stands, as one of the rules of [content-version](content-version.md) |
 | [content-version](content-version.md) | The highest content version decides every restart | Stands, as amended by [restart-review](restart-review.md) |
@@ -151,6 +152,7 @@ A *measurement* describes the commit that it names. [The specification](../spec/
 | [request-path](request-path.md) | A cheaper path for each request | Two changes stand; the others were not adopted |
 | [datagram-path](datagram-path.md) | Short handlers run on the socket's reader | Stands, as amended by [cpu-at-full-size](cpu-at-full-size.md) |
 | [cpu-at-full-size](cpu-at-full-size.md) | The profile at full size | Its changes stand |
+| [cpu-in-overload](cpu-in-overload.md) | Fewer decompressed keys and trie walks | Stands |
 | [cpu-at-scale](cpu-at-scale.md) | CPU time, bytes and datagrams per lookup at half the target | Its cached stripe routes stand; its single ballot per stripe is shelved |
 | [tree-layout](tree-layout.md) | Fewer cache misses in the Merkle tree | Stands |
 | [lookup-cpu](lookup-cpu.md) | Fewer probes and allocations per lookup | Stands; its residue witness was removed |
