@@ -3,6 +3,7 @@ package checker
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -68,6 +69,21 @@ func TestExtractAcceptsNoInvalidSignature(t *testing.T) {
 		if report := checkWithExtracts(t, []string{m.writer.Path()}, Options{}); report.Violations[CheckInvalidRecord] == nil {
 			t.Errorf("isIssued=%t: violations=%v, expected %s", isIssued, report.Violations, CheckInvalidRecord)
 		}
+	}
+}
+
+// A fingerprint hashes the concatenated fields, so it does not determine where the signature starts.
+func TestExtractAcceptsNoRecordWithShiftedSignature(t *testing.T) {
+	t.Parallel()
+	m := newModel(t, 1)
+	provider := m.addProvider(false)
+	m.saveRecord(provider, 0, modelLease)
+	shifted := provider.signRecord(0, modelLease)
+	shifted.SignedBytes, shifted.Signature = slices.Concat(shifted.SignedBytes, shifted.Signature[:1]), shifted.Signature[1:]
+	snapshot := m.takeSnapshot(20)
+	m.writeLookup(snapshot.newLookup(20), shifted)
+	if report := checkWithExtracts(t, []string{m.writer.Path()}, Options{}); report.Violations[CheckInvalidRecord] == nil {
+		t.Errorf("violations=%v, expected %s", report.Violations, CheckInvalidRecord)
 	}
 }
 

@@ -82,7 +82,7 @@ func verifyRecord(record *history.Record, networkID []byte, isVerified bool) (re
 		return header, err
 	case !bytes.Equal(record.PublicKey, header.Provider[:]):
 		return header, fmt.Errorf("publicKey=%x differs from the signed key", record.PublicKey)
-	case !isVerified && !hasValidSignature(record, &header):
+	case len(record.Signature) != ed25519.SignatureSize || !isVerified && !hasValidSignature(record, &header):
 		return header, fmt.Errorf("signature=%.8x is invalid", record.Signature)
 	case !bytes.Equal(header.Network[:], networkID):
 		return header, fmt.Errorf("network=%.8x, expected %.8x", header.Network, networkID)
