@@ -1,6 +1,7 @@
 package seat
 
 import (
+	"maps"
 	"slices"
 
 	"example.com/cohortnet/internal/format/message"
@@ -11,6 +12,9 @@ import (
 
 // maxClaimCount exceeds the entries of a batch.
 const maxClaimCount = 256
+
+// claimRetention is the period, in milliseconds, in which claims reserve a record against overlapping rounds for only one voting window.
+const claimRetention = 6 * votingWindow
 
 // claim is the start of a record's position. It tells other coordinators that a batch holds a record of that
 // provider and topic, of which they can have different copies.
@@ -80,4 +84,22 @@ func (c *claimant) listValidClaims(now int64) []claim {
 		return nil
 	}
 	return c.claims
+}
+
+// claimLog holds when each record was first claimed, for claimRetention. Liars can repeat a claim indefinitely, because a
+// batch with an old record of that provider satisfies it.
+type claimLog map[claim]int64
+
+// removeRepeatedClaims logs claims, and removes those that were first made at least a voting window before now.
+func (l claimLog) removeRepeatedClaims(now int64, claims map[claim]bool, requesters []*requester) {
+	maps.DeleteFunc(l, func(_ claim, claimedAt int64) bool { return now >= claimedAt+claimRetention })
+	for _, r := range requesters {
+		for _, claimed := range r.listValidClaims(now) {
+			if claimedAt, found := l[claimed]; !found {
+				l[claimed] = r.claimedAt
+			} else if now >= claimedAt+votingWindow {
+				delete(claims, claimed)
+			}
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package seat_test
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/snapshot"
+	"example.com/cohortnet/internal/protocol/cohort/lane"
 	"example.com/cohortnet/internal/testing/knownissue"
 	"example.com/cohortnet/internal/testing/long"
 )
@@ -144,21 +146,15 @@ func measureReceiptsUnderLiars(t *testing.T) (delays []int64) {
 	return delays
 }
 
-// A round takes 1.7 s on the links, and a pause in every slot makes timers late. One round at a time would then certify a batch in every second slot.
-func TestLargeCohortOverlapsSerialRoundsWithDifferentWrites(t *testing.T) {
-	long.Require(t)
-	t.Parallel()
-	const recordCount, slotCount, batchEntryCount = 3_600, 12, 157
-	c, nodes := newRunningCluster(t, 4)
-	providers := c.registerProviders(nodes, recordCount, 0)
+// startSlowBacklog submits a renewal for each of providers. For slotCount slots, a round takes 1.7 s on the links, and a pause in every slot makes timers late.
+func (c *cluster) startSlowBacklog(nodes []*node, providers []*provider, slotCount int64) (renewals []snapshot.Entry) {
 	c.runFor(lease / 3)
 	c.processor = &processor{delaysTimers: true, ballots: map[ballot]bool{}}
-	for index := range int64(3 * slotCount) {
+	for index := range slotCount {
 		c.schedule(c.now-c.now%slotDuration+index*slotDuration-50, func() { c.processor.freeAt = float64(c.now + 200) })
 	}
 	c.isDelivered = func(_, _ *node, body *message.SeatMessage) bool { return body.Vote == nil }
 	c.runFor(4 * slotDuration)
-	var renewals []snapshot.Entry
 	for _, p := range providers {
 		renewals = append(renewals, p.signEntry(c.now, lease))
 		for _, n := range nodes {
@@ -166,6 +162,16 @@ func TestLargeCohortOverlapsSerialRoundsWithDifferentWrites(t *testing.T) {
 		}
 	}
 	c.isDelivered, c.extraDelay = nil, 800-linkDelay
+	return renewals
+}
+
+// One round at a time would certify a batch in every second slot.
+func TestLargeCohortOverlapsSerialRoundsWithDifferentWrites(t *testing.T) {
+	long.Require(t)
+	t.Parallel()
+	const recordCount, slotCount, batchEntryCount = 3_600, 12, 157
+	c, nodes := newRunningCluster(t, 4)
+	renewals := c.startSlowBacklog(nodes, c.registerProviders(nodes, recordCount, 0), 3*slotCount)
 	countSaved := func() (count int) {
 		_, state := nodes[0].seat.View().GetLatest()
 		for _, entry := range renewals {
@@ -182,5 +188,48 @@ func TestLargeCohortOverlapsSerialRoundsWithDifferentWrites(t *testing.T) {
 	t.Logf("savedCount=%d", savedCount)
 	if savedCount < 3*slotCount*batchEntryCount/4 {
 		t.Errorf("savedCount=%d in slotCount=%d, expected a batch of %d in three of four slots", savedCount, slotCount, batchEntryCount)
+	}
+}
+
+// Two liars claim the most urgent renewal, one after the other. With batches of the stored record, they could continue for the whole backlog.
+func TestRepeatedClaimsReserveNoWriteAgainstOverlappingRounds(t *testing.T) {
+	long.Require(t)
+	t.Parallel()
+	const seatCount, recordCount, claimDuration = 7, 3_600, 2 * slotDuration
+	c, nodes := newRunningCluster(t, seatCount)
+	providers := c.registerProviders(nodes, recordCount, 0)
+	victim := c.newProvider(recordCount)
+	stored := victim.signEntry(startTime-10*slotDuration, lease)
+	nodes[0].saveEntry(stored, 3_000)
+	c.startSlowBacklog(nodes, providers, 5*seatCount)
+	var proposed snapshot.Vector
+	position, isProposed := stored.ComputePosition(), false
+	isVictim := func(claim []byte) bool { return bytes.Equal(claim, position[:4]) }
+	c.isDelivered = func(from, _ *node, body *message.SeatMessage) bool {
+		if request := body.Request; request != nil && request.Batch != nil {
+			proposed[request.Batch.ID.Lane] = request.Batch.ID.Sequence
+			isProposed = isProposed || from.config.SeatIndex >= 2 && slices.ContainsFunc(slices.Collect(slices.Chunk(request.Claims, 4)), isVictim)
+		}
+		return true
+	}
+	c.runFor(seatCount * slotDuration)
+	firstSlot := c.now - c.now%(seatCount*slotDuration) + (seatCount+3)*slotDuration // Seat 3 has rank 0, and the liars' own rounds have ended.
+	c.runUntil(firstSlot - 100)
+	for _, n := range nodes[2:] {
+		n.submitEntry(victim.signEntry(c.now, lease), false)
+	}
+	for index, liar := range nodes[:2] {
+		slot := firstSlot + int64(index)*claimDuration
+		c.runUntil(slot - 100)
+		id := lane.NewBatch(index, proposed[index]+1, []snapshot.Entry{stored}, message.Handover{}).ID
+		request := &message.VoteRequest{
+			Timestamp: slot, Vector: proposed, Batch: new(lane.SignBatchID(c.Network, liar.id, id, liar.IdentityKey)), IsNotice: true, Claims: position[:4],
+		}
+		for _, n := range nodes[2:] {
+			n.receiveEnvelope(liar, message.SignEnvelope(c.Network, liar.id, index, liar.IdentityKey, &message.SeatMessage{Request: request}))
+		}
+	}
+	if c.runUntil(firstSlot + 2*claimDuration - 200); !isProposed {
+		t.Error("none of four honest turns at rank 0 proposed the claimed renewal")
 	}
 }

@@ -23,6 +23,8 @@ type coordinator struct {
 	quorumDelay int64
 	// yielded is the latest serial turn that the seat left to other rounds.
 	yielded yieldedTurn
+	// claimLog is updated only during serial rounds.
+	claimLog claimLog
 	// sharedSlot is the latest slot for which the seat has shared its writes.
 	sharedSlot int64
 	// failedRoundCount counts the consecutive rounds that left the pending batch without a certificate.
@@ -36,7 +38,7 @@ type coordinator struct {
 func newCoordinator(env *environment, lifetime *lifetime, history *history, voter *voter, builder *batchBuilder) *coordinator {
 	return &coordinator{
 		fanOut: fanOut{environment: env}, lifetime: lifetime, history: history, voter: voter, builder: builder, pacer: newPacer(env),
-		lostBatch: newLostBatchRetry(env),
+		lostBatch: newLostBatchRetry(env), claimLog: claimLog{},
 	}
 }
 

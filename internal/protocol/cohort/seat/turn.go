@@ -37,6 +37,9 @@ func (c *coordinator) takeTurn() (readyAt int64) {
 	}
 	adequate := c.findAdequateCertificate(required)
 	others, preceding := c.summarizeRequests(head), c.pacer.summarizePreceding(&c.turn, c.isStalled())
+	if c.runsSerialRounds() {
+		c.claimLog.removeRepeatedClaims(c.now, others.state.claims, c.voter.requesters)
+	}
 	if others.mayOverlap = c.turn.rank == 0 && c.mayOverlapRounds(others.state); c.turn.rank == 0 && !others.mayOverlap {
 		clear(others.state.claims) // liars must not be able to reserve a write against every honest turn
 	}
