@@ -15,8 +15,12 @@ import (
 // A lookup is refused because verified servers have no complete snapshot, and an offer only names the affected shards. Its
 // signatures would take more CPU time than those of a complete one, while the network lacks it. See journal/read-path-overload.md.
 
-// One in clockRecheckInterval searches that skip signatures counts as evidence of a wrong clock.
-const clockRecheckInterval = 8
+const (
+	// One in clockRecheckInterval searches that skip signatures counts as evidence of a wrong clock.
+	clockRecheckInterval = 8
+	// maxUnverifiedAge, in milliseconds, bounds how far a forged timestamp can advance the expected recovery of a refusal.
+	maxUnverifiedAge = 30_000
+)
 
 // IncompleteError reports a topic without a complete snapshot. It matches ErrNoSnapshot.
 type IncompleteError struct {
@@ -47,6 +51,12 @@ func (c *Client) PinCompleteSnapshot(ctx context.Context, topic record.TopicID) 
 	return nil, &IncompleteError{pin}
 }
 
+// needsSignatures reports whether the timestamps of proof would indicate a wrong clock, or an earlier start of the stall of topic.
+func (c *Client) needsSignatures(topic record.TopicID, proof *snapshot.IndexProof) bool {
+	now := c.Now()
+	return proof.IsFromFuture(now) || proof.Certificate.Checkpoint.Timestamp < min(c.GetStallStart(topic), now-maxUnverifiedAge)
+}
+
 // parseOffer is VerifyCached without the signatures. It needs no keys.
 func (v verifier) parseOffer(topic record.TopicID, proof *snapshot.IndexProof) (*Pin, error) {
 	s, found := v.findSigners(proof.Certificate.Checkpoint.Cohort)
@@ -55,9 +65,6 @@ func (v verifier) parseOffer(topic record.TopicID, proof *snapshot.IndexProof) (
 	}
 	if err := cmp.Or(v.checkLifetimes(proof), proof.VerifyTopicPath(s.header, topic)); err != nil {
 		return nil, err
-	}
-	if proof.GetLatestTimestamp()-proof.Certificate.Checkpoint.Timestamp > epoch.MaxSnapshotAge { // An early certificate would advance the expected recovery.
-		return v.VerifyCached(topic, proof)
 	}
 	pin := s.newPin(topic, proof)
 	pin.isUnverified = true

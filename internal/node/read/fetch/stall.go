@@ -279,7 +279,7 @@ func (c *Client) observeOffer(v verifier, topic record.TopicID, server netip.Add
 	}
 	if order > 0 {
 		parse := v.parseOffer
-		if c.usesOffers.Load() {
+		if c.usesOffers.Load() || c.needsSignatures(topic, proof) {
 			parse = v.VerifyCached
 		}
 		var err error

@@ -204,7 +204,8 @@ var ErrRefused = errors.New("lookup refused")
 // Repeating a refused sample draws new ranks, which lets servers that withhold selectively choose
 // among samples. Where fairness matters, pass Lookup to Resume instead.
 type RefusedError struct {
-	Topic  record.TopicID
+	Topic record.TopicID
+	// Faults with ReasonStale or ReasonIncomplete can be a server's unverified claim.
 	Faults []Fault
 	// Lookup is nil if no ranks were drawn, or if resuming cannot help.
 	Lookup *Lookup
