@@ -30,9 +30,21 @@ Timings are of a shared Xeon without instruction counters, old and new alternati
 One pair of the unchanged scenario, run one after the other without AVX-512, gave 0.59 for the old build and **0.68** for the new one. The machine's load varied, and it was not repeated.
 Two such networks at once collapsed on four cores with both builds, in four of four runs: their backlog is of first records, which do not back off.
 
+## On 80 machines
+
+A later run of the same scenario (14793bd7) had these changes and many others, AVX-512 IFMA on most of the five profiled machines, and no lasting collapse. It is therefore no controlled comparison.
+
+| CPU seconds of the peers in 220 s, on five machines | ed891adf | 14793bd7 |
+|---|---|---|
+| All | 1,562 | 1,448 |
+| Providers' workers; of which coordinators' certificates; receipts | 117; 38; 36 | 52; under 0.2; 40 |
+| Their requests for headers; submissions at members | 23; 34 | 4; 14 |
+| Decompressing keys | 52 | 28 |
+| Computing the flag; searching lists for a slot | 21; 12 | 0.2; 1.2 |
+
 ## What idle peers cost
 
-The same profile, as shares of the peers. No idle work is large, and none was changed.
+The profile of ed891adf, as shares of the peers. No idle work is large, and none was changed.
 
 | Work | Share |
 |---|---|

@@ -27,7 +27,7 @@ Leases of 60 s or less have almost no such period. The coalition's search found 
 The simulation with limited CPU time: 16 seats with 3 liars on 0.8 cores, and 1,500 providers with leases of 300 s that arrive within 18 s. CPU times are multiplied by 20 from 100 to 220 s,
 which covers all first renewals. The baseline is the same build with `GetBackoffAge` returning 0.
 
-| | No backoff | Records and calls back off | Headers too |
+| | No backoff | Records and calls back off | Headers too, seed 1 |
 |---|---|---|---|
 | Records signed from 130 to 230 s, seed 1 | 10,719 | 1,487 | |
 | Submissions at members, seeds 1 to 3 | 37,704; 41,279; 39,299 | 23,677; 26,033; 24,745 | 23,382 |

@@ -233,3 +233,17 @@ func TestPassedOnOfferNamesTheGenerationOfItsHeader(t *testing.T) {
 		}
 	})
 }
+
+func TestSlotIsListedOnceItsPageArrives(t *testing.T) {
+	header, lists := newList(1, 0, 2*epoch.ListPageLength)
+	info, pages := epoch.BuildListPages(lists[sharedList])
+	cache := replicalist.New(replicalist.Config{})
+	for expectedCount, page := range pages {
+		if err := cache.AddPages(sharedList, info, page); err != nil {
+			t.Fatal(err)
+		}
+		if slots := cache.ListSlots(header, linknet.GetAddress(epoch.ListPageLength)); len(slots) != expectedCount {
+			t.Errorf("page=%d: slots=%v, expected %d", page.Index, slots, expectedCount)
+		}
+	}
+}
