@@ -47,6 +47,7 @@ A *measurement* describes the commit that it names. [The specification](../spec/
 | [seat-migration](seat-migration.md) | Version 1 seat logs become seals | Stands |
 | [storage](storage.md) | An append log instead of a database | Stands |
 | [round-pacing](round-pacing.md) | Backups probe before they start a round | Stands; [compact-reports](compact-reports.md) has later rules for manifests |
+| [large-handovers](large-handovers.md) | A large state moves within the lead, and serial rounds can overlap | Stands |
 | [fence](fence.md) | Witnesses prove that a lost cohort has stopped | Stands |
 | [settled-gaps](settled-gaps.md) | An old gap bounds partial samples | Stands, as amended by [manifest-review](manifest-review.md) |
 | [mempool](mempool.md) | Due writes, and the incomplete flag | Stands, except its timers: see [timer-log](timer-log.md) |
