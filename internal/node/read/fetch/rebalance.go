@@ -31,6 +31,9 @@ func (h *topicHints) needsRebalance(r *route) bool {
 // rebalanceReplicas replaces the retained and the proven replicas of r by random later ones, if each stripe has minNearCount
 // of those that are near and have spare bandwidth. A false count therefore costs only the probes.
 func (c *Client) rebalanceReplicas(ctx context.Context, r route, server netip.AddrPort) (hasMoved bool) {
+	if c.engine.GetQueueDelay() > maxQueueDelay { // The probes would lengthen that queue, and find no near replica behind it.
+		return false
+	}
 	drawn := c.drawLeafReplicas(ctx, &r, slices.Insert(c.listPageHolders(&r), 0, server))
 	stripes := stripeTable(drawn.Stripes)
 	probed := stripes.selectFirst(drawn.Addresses, rebalanceProbeCount)
