@@ -164,6 +164,7 @@ A *measurement* describes the commit that it names. [The specification](../spec/
 | Entry | Subject | Today |
 |---|---|---|
 | [history-checker](history-checker.md) | Guarantees are checked from clients' histories | Stands |
+| [promise-check](promise-check.md) | The promises of version 4, the upgrade and the partial bound, checked from outside | Measurement |
 | [distributed-check](distributed-check.md) | Every host checks its lookups, from compact extracts | Stands |
 | [scenario-runner](scenario-runner.md) | A schedule instead of a controller | Stands |
 | [adversary-and-simulation](adversary-and-simulation.md) | Spin models, an adaptive coalition and a seeded simulation | Stands |
