@@ -7,7 +7,7 @@ A check by someone who had written none of the code. It found no lost data, no w
 
 A client outside the repository drives real `authority` and `node` processes through the HTTP API, with about 50 requests/s per network, and records every request and reply.
 It parses and verifies the records itself, and derives from the writes which records each result must, may and must not hold. It shares no code with [the checker](history-checker.md).
-It detected all 34 corruptions that were planted in recorded histories, 10 of them against the new rules. Five networks of 25 to 35 processes run at once, for under 7 minutes:
+It detected all 34 corruptions that were planted in recorded histories, 10 of them against the new rules. Five networks of about 20 to 35 processes run at once, for under 7 minutes:
 
 | Network | Faults |
 |---|---|
