@@ -27,7 +27,7 @@ Timings are of a shared Xeon without instruction counters, old and new alternati
 | `GODEBUG=cpu.avx512f=off` | 0.69, 0.72 | 0.65, 0.67 |
 | With AVX-512 IFMA | 0.46, 0.52 | 0.47, 0.52 |
 
-One pair of the unchanged scenario, run one after the other without AVX-512, gave 0.59 for the old build and **0.68** for the new one. The machine's load varied, and it was not repeated.
+The unchanged scenario has fewer renewals. Run alone without AVX-512, it took 0.59 and 0.63 cores with the old build, and **0.68 and 0.65** with the new one. Runs of one build differ by over 10% on that machine, so this shows no gain and does not exclude a small loss.
 Two such networks at once collapsed on four cores with both builds, in four of four runs: their backlog is of first records, which do not back off.
 
 ## On 80 machines
