@@ -75,7 +75,7 @@ func (v verifier) parseOffer(topic record.TopicID, proof *snapshot.IndexProof) (
 func (c *Client) verifyClaimedPin(ctx context.Context, claimed *Pin) *Pin {
 	ctx, cancel := context.WithTimeout(ctx, limitToHalf(ctx, waveTimeout))
 	defer cancel()
-	verified := c.verifier.verifyOffer(ctx, claimed.Topic, claimed.Proof, claimed.responders[0])
+	verified := c.verifyOffer(ctx, claimed.Topic, claimed.Proof, claimed.responders[0])
 	if verified != nil {
 		verified.responders, verified.followsOutage = claimed.responders, claimed.followsOutage
 	}

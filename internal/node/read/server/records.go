@@ -36,6 +36,9 @@ func (s *Service) handleFetchRanks(ctx context.Context, _ netip.AddrPort, reques
 		return nil, fmt.Errorf("%w: rankCount=%d, limit is %d", codec.ErrMalformed, rankCount, message.MaxRankCount)
 	}
 	s.demand.recordFetch(request.Topic, time.Now())
+	if shared, _ := s.findSharedReplica(request.Topic); shared != nil {
+		shared.RecordSample(request.Topic)
+	}
 	// New seekers find the replicas only through the members, so a busy member prefers those seekers' requests for snapshots.
 	if s.getFollower(request.Topic) == nil && s.demand.hasReplicas(request.Topic) && s.fetcher.Config().Client.GetEgress().Utilization > busyUtilization {
 		return nil, rpc.ErrOverloaded

@@ -7,7 +7,6 @@
 package sharedstripe
 
 import (
-	"cmp"
 	"context"
 	"net/netip"
 	"slices"
@@ -69,6 +68,8 @@ type Replica struct {
 	recordCount atomic.Int64
 	// stalledShare is the share of the cohorts without a complete version after the last round, or nil.
 	stalledShare atomic.Pointer[float64]
+	// partialSampleAt is when a seeker last asked for records of a stalled cohort, or nil.
+	partialSampleAt atomic.Pointer[time.Time]
 
 	verifiedCount, pollCount, fetchCount, downloadCount atomic.Uint64
 
@@ -109,9 +110,6 @@ func (r *Replica) IsReady() bool { return r.isReady.Load() }
 
 // CountRecords returns the population of the stripe's unsplit topics, including those that are still to be downloaded.
 func (r *Replica) CountRecords() int { return int(r.recordCount.Load()) }
-
-// GetStalledShare returns the share of the stripe's cohorts of which the replica has no complete version, or 0 before it is ready.
-func (r *Replica) GetStalledShare() float64 { return *cmp.Or(r.stalledShare.Load(), new(0.0)) }
 
 // Stats returns the current counters.
 func (r *Replica) Stats() Stats {
