@@ -33,6 +33,8 @@ Counts are from virtual time, with one run before and at least three after. [spe
 | A late timer defers the hedge | Calls per hot lookup in a real overload, two swapped pairs | 6.3, 7.3 | 5.0, 6.1 |
 | | Complete lookups of those runs | 72, 78% | 76, 82% |
 
+With real processes and a stalled root cohort, the seekers took 0.75 cores for 250 refusals/s, against 1.3 for as many complete lookups. Before, they took 1.35 against 1.6. Each is one run.
+
 These have tests of their rule, but no measurement of their own gain:
 
 - A striped topic's reserve grows by a quarter per step, and not while the server's snapshot is late. Each step waits for its replicas, so slow starts slow the growth.
