@@ -79,3 +79,29 @@ It costs a page and six probes per stripe, whose CPU time virtual time does not 
 - The cost of a healthy lookup is unchanged. On machines, each raced pin of a small topic adds about 8 kB, probably the absent signers' keys, and over half of the lookups make more than their least number of calls.
 - The first refusal of a topic still takes up to eleven pins, and for an unsplit topic the descriptor.
 - Sweeps still have no budget across seekers.
+
+## Review of unverified offers and of paced growth
+
+A strict refusal parses offers without their signatures, and servers stop growing for stalled cohorts ([rules](../spec/partial-samples.md#known-stalls)). A review found two defects.
+
+### One liar chose the expected recovery
+
+`complete_by` derives from the timestamp of the best offer. If no honest server had a snapshot, one forged offer advanced it by 30 minutes, or by any other amount.
+A timestamp near the smallest integer made its age overflow. It then beat the honest offers, and the refusal stated no end at all.
+
+| Option | Cost | Error |
+|---|---|---|
+| Verify a certificate that is 8 s older than its shards | rare | unbounded for unsplit topics |
+| Ignore unverified timestamps | none | a new seeker states an end that moves with each lookup |
+| **Verify a certificate that is over 30 s old and precedes the known start of the stall** | one verification per search, until a seeker has confirmed an old stall | at most 30 s early, within the estimate's margin of 60 s |
+
+### Partial samples of small topics got no further servers
+
+An estimator discounted the lookups of stalled cohorts, although partial samples fetch records. Now a request for records of a cohort that has been stalled for 16 s suspends that discount for 5 s,
+as it does for a topic's own replicas. Lookups that pinned a complete snapshot just before a short stall do not.
+
+### Left as it is
+
+- A forged offer can outrank a genuine one that was complete at the call and stale at its arrival. That refuses a lookup only at the start of a real stall.
+- A wave to reserve replicas has no padding. A seeker over 200 ms from its region, without keys and tokens, could miss a heal for one lookup. With 24 seekers at 280 ms, none did, but they held tokens or keys.
+- After a heal, a lying parent can keep its child stale for the rest of that child's backoff: up to 8 slots, or 16 in a shared stripe.

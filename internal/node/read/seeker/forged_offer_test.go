@@ -3,6 +3,7 @@ package seeker_test
 import (
 	"errors"
 	"math"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -49,4 +50,41 @@ func TestForgedOfferCannotAdvanceTheExpectedRecovery(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Every other response carries a forgery that is later than the genuine snapshot. The first partial sample arrives at each phase of the strict searches.
+func TestConcurrentPartialSampleNeverUsesAForgedOffer(t *testing.T) {
+	runOnNetwork(t, readnet.Options{ProviderCount: 10}, func(t *testing.T, network *readnet.Network) {
+		genuine := requireSample(t, network.NewSeeker(), network.Topic, seeker.SampleOptions{Count: 10}, 10).Pin.Proof
+		network.SetCondition(readnet.Condition{IsStalled: true})
+		time.Sleep(2 * visibilityBound)
+		forged := forgeProof(genuine, time.Now().Add(-visibilityBound).UnixMilli())
+		var responseCount atomic.Int32
+		offerProof(network, forged, func(int) bool { return responseCount.Add(1)%2 == 0 })
+		var lookups sync.WaitGroup
+		var resultCount atomic.Int32
+		for index := range 24 {
+			client := network.NewSeeker()
+			for step := range 8 {
+				lookups.Go(func() {
+					time.Sleep(time.Duration(step) * 750 * time.Millisecond)
+					if result, err := client.Sample(t.Context(), network.Topic, seeker.SampleOptions{Count: 10}); err == nil {
+						t.Errorf("result=%+v, expected a refusal", result)
+					}
+				})
+			}
+			lookups.Go(func() {
+				time.Sleep(time.Duration(index) * 250 * time.Millisecond)
+				if result, err := client.Sample(t.Context(), network.Topic, seeker.SampleOptions{Count: 10, AllowPartial: true}); err == nil {
+					if resultCount.Add(1); result.SnapshotTime == forged.Certificate.Checkpoint.Timestamp {
+						t.Errorf("index=%d: the partial sample has the forged timestamp", index)
+					}
+				}
+			})
+		}
+		lookups.Wait()
+		if t.Logf("resultCount=%d", resultCount.Load()); resultCount.Load() == 0 {
+			t.Error("expected a partial sample")
+		}
+	})
 }
