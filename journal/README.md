@@ -189,4 +189,5 @@ A *measurement* describes the commit that it names. [The specification](../spec/
 | [where-the-time-goes-tree](where-the-time-goes-tree.md) | The same with the replica tree | Measurement |
 | [where-the-time-goes-lists](where-the-time-goes-lists.md) | The same with regional lists and shared stripes | Measurement |
 | [where-the-time-goes-stripes](where-the-time-goes-stripes.md) | Stripes, at half the target | Measurement |
+| [where-the-time-goes-target](where-the-time-goes-target.md) | The target, and real faults | Measurement |
 | [second-release-figures](second-release-figures.md) | Faults, overload, Kademlia and each interface, before version 3 | Measurement |
