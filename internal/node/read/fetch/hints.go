@@ -31,8 +31,6 @@ type topicHints struct {
 	sampledAt time.Time
 	// grownAt is when replicas.Count last rose by more than a quarter.
 	grownAt time.Time
-	// balancedCount is the lowest replicas.Count of the first lookup, or that of the last rebalanceReplicas.
-	balancedCount int
 	// retained holds the best replicas of earlier samples.
 	retained []netip.AddrPort
 	// proven holds replicas that an authority has named or, at provenAt, a page of the client's choice.
@@ -84,10 +82,6 @@ func (t hintTable) setReplicas(topic record.TopicID, sample resolver.ReplicaSamp
 	hints.retained = hints.stripes.selectFirst(t.sortMeasured(hints.listReplicas()), maxRetainedCount)
 	if hints.replicas.Count > 0 && 4*sample.Count > 5*hints.replicas.Count {
 		hints.grownAt = time.Now()
-	}
-	// Servers disagree by tens of percent, so only a large decline lowers it. Each growth thus moves a client once.
-	if hints.balancedCount == 0 || hints.pinCount == 0 && sample.Count < hints.balancedCount || time.Since(hints.provenAt) > provenLifetime && 2*sample.Count < hints.balancedCount {
-		hints.balancedCount = sample.Count
 	}
 	hints.replicas, hints.sampledAt = resolver.ReplicaSample{Addresses: sample.Addresses, Count: sample.Count}, time.Now()
 	if len(hints.proven) > 0 && hints.stripes[hints.proven[0]].Depth < sample.Stripes[sample.Addresses[0]].Depth {

@@ -26,15 +26,14 @@ const (
 	regionFailureCount = 4
 )
 
-// startDraw replaces the proven replicas of r in the background, if they are old, too few of its servers are near, or the replicas have grown.
+// startDraw replaces the proven replicas of r in the background, if they are old or too few of its servers are near.
 func (c *Client) startDraw(r *route, server netip.AddrPort) {
 	hints := c.hints.getHints(r.topic)
 	if hints.replicas.Count == 0 && !r.isSplit || len(r.sharedHolders) >= minSharedServerCount || time.Since(hints.drawStartedAt) < minDrawInterval {
 		return
 	}
 	isDue := hints.pinCount > 1 && time.Since(hints.provenAt) > provenLifetime
-	needsDraw := isDue || c.needsRegion(r) || hints.resampleCount <= maxResampleCount && c.prober.isUseful() && !c.hasNearServers(r)
-	if !needsDraw && !hints.needsRebalance(r) {
+	if !isDue && !c.needsRegion(r) && (hints.resampleCount > maxResampleCount || !c.prober.isUseful() || c.hasNearServers(r)) {
 		return
 	}
 	hints.drawStartedAt = time.Now()
@@ -44,10 +43,7 @@ func (c *Client) startDraw(r *route, server netip.AddrPort) {
 			return
 		}
 		r := c.planRoute(r.topic)
-		if r.hints.needsRebalance(r) && c.rebalanceReplicas(ctx, *r, server) {
-			return
-		}
-		if !needsDraw || r.replicaSet == nil || !isDue && !c.needsRegion(r) && c.hasNearServers(r) {
+		if r.replicaSet == nil || !isDue && !c.needsRegion(r) && c.hasNearServers(r) {
 			return
 		}
 		replicaCount := max(r.hints.replicas.Count, r.replicaSet.BaseCount)

@@ -21,7 +21,7 @@ const (
 	// Replicas of minSlowPopulation records take seconds to start. Such a topic has surgeReserveFactor
 	// times as many, up to maxReserveFactor times the direct replicas. Their budgets then cover six times the load.
 	minSlowPopulation, surgeReserveFactor, maxReserveFactor = 8192, 3, 2
-	// A topic with stripes has at least stripedReserveFactor times as many at any load. A start downloads a whole stripe, so
+	// A topic with stripes has stripedReserveFactor times as many instead, at any load. A start downloads a whole stripe, so
 	// each step toward that reserve adds only 1/reserveStepDivisor of the running replicas. See journal/read-path-overload.md.
 	stripedReserveFactor, reserveStepDivisor = 1.5, 4
 	// A split topic starts its reserve at replicasPerLookup for each lookup per second in a region.
@@ -290,7 +290,7 @@ func (t *demandTable) selectSettledProof(topic record.TopicID, latest *snapshot.
 // limitStripedGrowth returns the most replicas that one step may reach. A late snapshot shows that the cohorts or the tree
 // lack CPU time, which downloads would reduce further. The step then adds only what the bandwidth of a busy server calls for.
 func (o observation) limitStripedGrowth(lookupsPerSecond float64, runningCount int) int {
-	neededCount := o.countReplicasWithReserve(lookupsPerSecond, false)
+	neededCount := o.countReplicasWithReserve(lookupsPerSecond, 1)
 	switch {
 	case !o.isLate:
 		return max(neededCount, runningCount+runningCount/reserveStepDivisor)
@@ -302,12 +302,12 @@ func (o observation) limitStripedGrowth(lookupsPerSecond float64, runningCount i
 
 // countReplicas returns the replicas of one region that lookupsPerSecond calls for.
 func (o observation) countReplicas(lookupsPerSecond float64) int {
-	return o.countReplicasWithReserve(lookupsPerSecond, true)
+	return o.countReplicasWithReserve(lookupsPerSecond, stripedReserveFactor)
 }
 
-// countReplicasWithReserve is countReplicas, but omits the reserve for surges unless hasReserve is set. A member counts as half a replica,
+// countReplicasWithReserve is countReplicas with stripedFactor in place of stripedReserveFactor. A member counts as half a replica,
 // because it also serves its cohort's other topics. From twice that load, the replicas take all of it.
-func (o observation) countReplicasWithReserve(lookupsPerSecond float64, hasReserve bool) int {
+func (o observation) countReplicasWithReserve(lookupsPerSecond, stripedFactor float64) int {
 	regionCount := max(o.regionCount, 1)
 	if o.scope.region == allRegions { // The seekers of all regions report to this server.
 		lookupsPerSecond /= float64(regionCount)
@@ -320,12 +320,10 @@ func (o observation) countReplicasWithReserve(lookupsPerSecond float64, hasReser
 	}
 	serverCount := lookupsPerSecond * float64(lookupLength) / bytesPerSecond
 	replicaCount := min(max(2*serverCount-float64(o.memberCount)/float64(regionCount), 0), serverCount)
-	if o.population >= minSlowPopulation && hasReserve {
-		minCount := replicaCount
-		if o.stripeDepth > 0 {
-			minCount *= stripedReserveFactor
-		}
-		replicaCount = max(minCount, min(surgeReserveFactor*replicaCount, float64(maxReserveFactor*follower.CountDirectReplicas(o.cohortSize, regionCount))))
+	if o.population >= minSlowPopulation && o.stripeDepth > 0 {
+		replicaCount *= stripedFactor
+	} else if o.population >= minSlowPopulation {
+		replicaCount = max(replicaCount, min(surgeReserveFactor*replicaCount, float64(maxReserveFactor*follower.CountDirectReplicas(o.cohortSize, regionCount))))
 	}
 	if o.isBusy {
 		replicaCount = max(replicaCount, min(serverCount, surgeReplicaCount))

@@ -27,7 +27,7 @@ func growStripedTopic(observed observation) (readyCounts []int) {
 
 func TestStripedTopicGrowsItsReserveInStepsAndNotWhileLate(t *testing.T) {
 	observed := observation{weight: 50, population: 250_000, cohortSize: 160, stripeDepth: 2, regionCount: 5, baseCount: 16, reserveCount: 128, poolSize: 2048}
-	neededCount := observed.countReplicasWithReserve(3000, false)
+	neededCount := observed.countReplicasWithReserve(3000, 1)
 	counts := growStripedTopic(observed)
 	for index := 1; index < len(counts); index++ {
 		if counts[index] > max(neededCount, counts[index-1]*5/4) {
