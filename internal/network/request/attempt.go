@@ -27,8 +27,6 @@ type attempt struct {
 	isHedge bool
 	// isOverdue is set while overduePeers counts the call.
 	isOverdue bool
-	// isDeferred is set once deferForLag has changed dueAt.
-	isDeferred bool
 
 	mutex                   sync.Mutex
 	firstDataAt, lastDataAt time.Time
