@@ -31,7 +31,7 @@ Liars that never leave gain 0.16 points for each 4 minutes that a newcomer waits
 
 ## Measurements
 
-Single runs on three or four cores of a shared Xeon, whose load average exceeded 100. **No run had a million peers on sockets.** `go run ./bench/directory -reconnect 4m` is that run, and needs a whole machine.
+Single runs on three or four cores of a shared Xeon, whose load average exceeded 100. [Later runs with a million peers on sockets](directory-and-kademlia-figures.md) **missed** the target.
 
 **The ledger alone** (`BenchmarkSampledPopulation`): 2,000,000 reachable hosts, 300,000 of them providers. 20% are liars that never leave, and 15% of the others are replaced per hour.
 

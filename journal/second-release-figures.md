@@ -1,6 +1,6 @@
 # Figures of the second release
 
-These runs are of builds that led to the second release, and have not been repeated. Each figure is from one run unless a section says otherwise.
+These runs are of builds that led to the second release, and most have not been repeated. Each figure is from one run unless a section says otherwise.
 Runs on several machines had 3 cores per machine and a 1,500-byte MTU. [Performance](../docs/performance.md) has the method and today's figures.
 
 ## Three regions
@@ -91,6 +91,8 @@ Servers shed lookups before rounds, but their CPU quota must also cover the rene
 One machine's history of `growth` and `growth-full` was lost, so those runs lack the checks `unknown_record` and `inflated_count`.
 
 ## Beside Kademlia
+
+[Later runs](directory-and-kademlia-figures.md) supersede those of `regions` and `compare-saturation`.
 
 1,000 peers on one 32-core machine, the systems alternating, three runs each ([method](../bench/compare/README.md)). In the latency
 scenarios Kademlia had the whole machine, and cohortnet 10 or 12 cores beside other runs unless stated. All of their lookups were complete.
