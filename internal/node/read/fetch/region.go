@@ -39,8 +39,11 @@ type regionLocation struct {
 // getLocation returns an expired location before the first measurement.
 func (c *Client) getLocation() *regionLocation { return cmp.Or(c.location.Load(), &regionLocation{}) }
 
-// getRegion returns the client's region in set, or -1 if that needs a measurement.
+// getRegion returns the client's region in set, or -1 if that needs a measurement or set is nil.
 func (c *Client) getRegion(set *resolver.ReplicaSet) int {
+	if set == nil {
+		return -1
+	}
 	if set.CountRegions() == 1 {
 		return set.ListRegions(-1)[0]
 	}

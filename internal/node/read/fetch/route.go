@@ -35,7 +35,7 @@ type route struct {
 	cohort, successor epoch.CohortID
 	isSplit           bool
 	hints             topicHints
-	// replicaSet is nil if the replicas come from the pool of cohort.
+	// replicaSet is nil if the replicas come from the pool of cohort, or header lacks their lists. A later route of the topic can lack it again.
 	replicaSet *resolver.ReplicaSet
 	// The topic has stripes of stripeDepth. The holders and the hints are limited to stripe.
 	stripeDepth uint8
