@@ -22,9 +22,19 @@ func TestMain(m *testing.M) {
 	case "fail":
 		fmt.Fprintln(os.Stderr, "time=now level=INFO msg=started\ndisk is missing")
 		os.Exit(1)
+	case "panic":
+		fmt.Fprintln(os.Stderr, "unstructured warning")
+		panicAtDepth(maxStackLineCount)
 	default:
 		m.Run()
 	}
+}
+
+func panicAtDepth(depth int) {
+	if depth == 0 {
+		panic("depth is 0")
+	}
+	panicAtDepth(depth - 1)
 }
 
 func startChild(t *testing.T, behavior string) (*Group, *Child) {
@@ -77,6 +87,14 @@ func TestWaitQuotesErrorFromLog(t *testing.T) {
 	_, child := startChild(t, "fail")
 	if err := child.Wait(); err == nil || !strings.HasSuffix(err.Error(), ": disk is missing") {
 		t.Fatalf("Wait() = %v, expected the child's error message", err)
+	}
+}
+
+func TestWaitQuotesStartOfPanicStack(t *testing.T) {
+	_, child := startChild(t, "panic")
+	message := fmt.Sprint(child.Wait())
+	if !strings.Contains(message, ": panic: depth is 0\n") || !strings.Contains(message, "panicAtDepth") || strings.Count(message, "\n") != maxStackLineCount {
+		t.Fatalf("Wait() = %s, expected the panic and %d lines of its stack", message, maxStackLineCount)
 	}
 }
 
