@@ -105,3 +105,13 @@ as it does for a topic's own replicas. Lookups that pinned a complete snapshot j
 - A forged offer can outrank a genuine one that was complete at the call and stale at its arrival. That refuses a lookup only at the start of a real stall.
 - A wave to reserve replicas has no padding. A seeker over 200 ms from its region, without keys and tokens, could miss a heal for one lookup. With 24 seekers at 280 ms, none did, but they held tokens or keys.
 - After a heal, a lying parent can keep its child stale for the rest of that child's backoff: up to 8 slots, or 16 in a shared stripe.
+
+## Two crashes at a change of the header
+
+**A renewal without a replica set.** On 80 machines, one seeker process died of a nil dereference once in 1.4 million lookups. Its stack was lost, so the harness now quotes 40 lines of it.
+One defect gives the same message. A renewal draws reserve replicas, plans its route again, and then asked for its region in the new route's replica set. That set is nil under a header proof without the topic's stripe lists.
+A liar can send such a proof. So does an honest peer if the request names no topic and the client's latest header is whole, because the client then names no known sections.
+The search now treats its region as unknown, and pads its requests. That this defect caused the observed crash is inferred: the test reproduces it only with a liar.
+
+**A download outside the stripe.** A random stress test in virtual time (stalls, new epochs every 5 to 25 s, changing stripe depth, corrupted responses) found a negative index in a replica.
+Its stripe had split while it downloaded a shard of the other half. That shard now comes from the members.

@@ -118,6 +118,8 @@ func (p *Placement) getSeedShard(shardCount int) int { return p.Index % shardCou
 func (p *Placement) selectDownloadPeer(shard, shardCount, attempt int, elapsed time.Duration) netip.AddrPort {
 	const cycleLength = 4
 	switch isSeed := shard == p.getSeedShard(shardCount); {
+	case shard < 0 || shard >= shardCount: // The stripe has changed during the download.
+		return netip.AddrPort{}
 	case p.prefersMembers(shardCount, elapsed) && shardCount > 1 && attempt%cycleLength != 2:
 		return netip.AddrPort{}
 	case isSeed && (attempt%2 == 0) == (p.Index < 2*p.countRoots() || shardCount > 1), !isSeed && attempt%cycleLength == cycleLength-1:
