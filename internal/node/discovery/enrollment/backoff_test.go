@@ -5,10 +5,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/format/record"
+	"example.com/cohortnet/internal/network/transport"
 )
 
 func TestConcurrentRequestsDoNotMultiplyTheBackoffOfAShortOutage(t *testing.T) {
@@ -60,4 +63,35 @@ func TestDelayedTicketIsCollectedBeforeItsRenewalIsDue(t *testing.T) {
 		}
 		requests.Wait()
 	})
+}
+
+func TestOnlyPeersOutsideTheSampleBackOffFurtherInAnOverload(t *testing.T) {
+	const shortDelay, longDelay, failureCount = 20 * time.Second, time.Minute, 10
+	overloadError := &transport.OverloadError{RetryAfter: time.Second}
+	for name, test := range map[string]struct {
+		sample     *epoch.RosterSample
+		isOnRoster bool
+		err        error
+		maxDelay   time.Duration
+	}{
+		"outside the sample":     {sample: &epoch.RosterSample{}, err: overloadError, maxDelay: longDelay},
+		"timeout":                {sample: &epoch.RosterSample{}, err: transport.ErrTimeout, maxDelay: shortDelay},
+		"on the roster":          {sample: &epoch.RosterSample{}, isOnRoster: true, err: overloadError, maxDelay: shortDelay},
+		"selected by the sample": {sample: &epoch.RosterSample{Threshold: 1 << 32}, err: overloadError, maxDelay: shortDelay},
+		"no sample":              {err: overloadError, maxDelay: shortDelay},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			client := &Client{config: Config{Genesis: newMockDirectory(t).genesis}, sample: test.sample, status: Status{Reachable: true}}
+			s := newSession(epoch.Authority{})
+			s.response.Reachable = test.isOnRoster
+			var delay time.Duration
+			for range failureCount {
+				delay = client.recordOutcome(s, nil, test.err)
+				time.Sleep(delay)
+			}
+			if delay < test.maxDelay/2 || delay > test.maxDelay {
+				t.Errorf("%s: delay=%s, expected between half and all of maxDelay=%s", name, delay, test.maxDelay)
+			}
+		})
+	}
 }

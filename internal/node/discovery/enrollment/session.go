@@ -9,6 +9,7 @@ import (
 	"example.com/cohortnet/internal/format/epoch"
 	"example.com/cohortnet/internal/format/message"
 	"example.com/cohortnet/internal/network/request"
+	"example.com/cohortnet/internal/network/rpc"
 	"example.com/cohortnet/internal/network/transport"
 )
 
@@ -57,14 +58,23 @@ func (c *Client) recordOutcome(s *session, response *message.CheckInResponse, er
 	defer c.mutex.Unlock()
 	if err != nil {
 		if now := time.Now(); !now.Before(s.nextDoublingAt) {
-			maxDelay := max(maxRetryDelay, c.config.Genesis.Parameters.GetCheckInInterval()/failureDelayDivisor)
-			s.failureDelay = min(max(2*s.failureDelay, minRetryDelay), maxDelay)
+			s.failureDelay = min(max(2*s.failureDelay, minRetryDelay), c.getMaxFailureDelay(s, err))
 			s.nextDoublingAt = now.Add(s.failureDelay / 2)
 		}
 		return max(transport.GetRetryAfter(err), request.AddJitter(s.failureDelay))
 	}
 	s.failureDelay, s.nextDoublingAt = 0, time.Time{}
 	return time.Duration(response.RetryAfter) * time.Millisecond
+}
+
+// getMaxFailureDelay returns the limit of s.failureDelay after err. The peers outside a roster sample can be fifteen times
+// as many as those in it, and lose no seat by waiting, so an overload slows them further. It requires c.mutex.
+func (c *Client) getMaxFailureDelay(s *session, err error) time.Duration {
+	maxDelay := c.config.Genesis.Parameters.GetCheckInInterval()
+	if isOutsideSample := c.sample != nil && !s.response.Reachable && !c.isSelected(); !isOutsideSample || !rpc.IsOverload(err) {
+		maxDelay /= failureDelayDivisor
+	}
+	return max(maxDelay, maxRetryDelay)
 }
 
 // runSession checks in once per interval of its role, and sooner while admission or reachability is outstanding.
