@@ -224,6 +224,11 @@ func (a *Authority) openEndpoint(conn net.PacketConn, address netip.AddrPort, mu
 	if mux != nil {
 		config = transport.Config{Conn: conn, Handler: mux.Serve, GetProfile: mux.GetProfile, Secret: a.config.Secret.DeriveSigningKey()}
 		config.HandlerCount = runtime.GOMAXPROCS(0)
+		if _, makesSystemCalls := conn.(*net.UDPConn); makesSystemCalls {
+			const handlersPerCore = 4 // A handler that is blocked at a mutex then leaves no core idle.
+			config.HandlerCount *= handlersPerCore
+			config.HasReplyWriter = true
+		}
 		if a.config.WrapHandler != nil {
 			config.Handler = a.config.WrapHandler(mux.Serve)
 		}

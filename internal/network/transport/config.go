@@ -25,6 +25,9 @@ type Config struct {
 	// HandlerCount bounds the handlers of each class that run at once, apart from those that have
 	// waited on their context. The default suits a peer with a budget.
 	HandlerCount int
+	// HasReplyWriter moves the writes of datagram replies to a goroutine of their own. That costs each reply a wakeup
+	// while the endpoint is idle, and lets the handlers of a busy one use several cores.
+	HasReplyWriter bool
 	// GetProfile classifies a request by its first ProfilePrefixSize bytes, or fewer if it is
 	// shorter. It must not block. By default all requests are ClassLookup and cost nothing.
 	GetProfile func(prefix []byte) RequestProfile

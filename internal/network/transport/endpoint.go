@@ -73,6 +73,10 @@ func NewEndpoint(config Config) (*Endpoint, error) {
 		e.server = newDatagramServer(e)
 	}
 	e.lifetime, e.cancel = context.WithCancel(context.Background())
+	if config.HasReplyWriter {
+		e.scheduler.replyWriter = newReplyWriter(e.lifetime, e.conn)
+		e.goroutines.Go(e.scheduler.replyWriter.writeReplies)
+	}
 	e.goroutines.Go(e.runReadLoop)
 	return e, nil
 }

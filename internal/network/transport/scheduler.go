@@ -45,8 +45,10 @@ func (q *egressQueue) addCost(entry *outgoing, sign int) {
 // scheduler is the only writer of an endpoint's socket. It sends in order of priority, as fast as
 // its shaper allows, and has a timer only while entries wait. It is safe for concurrent use.
 type scheduler struct {
-	conn     BatchConn
-	counters *counters
+	// replyWriter is nil without Config.HasReplyWriter.
+	replyWriter *replyWriter
+	conn        BatchConn
+	counters    *counters
 
 	mutex    sync.Mutex
 	queues   [egressQueueCount]egressQueue
@@ -197,6 +199,9 @@ func (s *scheduler) writeDatagrams(entry *outgoing, count int, now time.Time) er
 	datagrams, datagramSize := entry.takeDatagrams(count, buffer, now)
 	s.counters.sentBytes.Add(uint64(len(datagrams)))
 	s.counters.sentDatagrams.Add(uint64(count))
+	if s.replyWriter != nil && entry.quicPacket == nil && !entry.kind.isFromClient() { // A call needs the error of its write.
+		return s.replyWriter.enqueueReply(datagrams, datagramSize, entry.to)
+	}
 	return s.conn.WriteBatch(datagrams, datagramSize, entry.to)
 }
 
