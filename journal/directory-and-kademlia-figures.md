@@ -30,8 +30,47 @@ The second run has spare cores on both sides, and **also fails**. It is harsher 
 - Retries sustain the overload: 32,000 calls per second continued after the joins, where the design expects about 4,000.
 - A peer of the benchmark holds a socket until its operation ends. With that backlog, all 21 processes reached their limit of 20,000 open files. The counts of failures include those, so they overstate what an authority refused.
 
-**The cause was not isolated.** The next things to examine are the transport's limit of concurrent handlers per class, the socket's single reader, and the backoff after `overloaded`.
-A slower join, which would show the steady state without a backlog, was not run.
+### Causes and changes
+
+These two experiments used temporary counters on a shared Xeon, with the authority on 4 cores. Each figure is one run.
+
+**215,000 peers at the same rates.** Other processes took up to three of the authority's cores, so only the counts are of use. A join takes 3.9 calls, so 2,150 joins per second are 8,300 calls before any regular check-in.
+Once requests waited for 700 ms, clients retransmitted them: 14,600 datagrams for 8,200 answers. Over two thirds of the refusals were requests that had waited for a handler for over 1 s, and the others exceeded the limits on memory and backlog.
+None came from a host's CPU allowance or the egress check, and no claim queue was full.
+
+**Replayed check-ins from 4,000 sockets** at 32,000 per second, two thirds of them signed, without seat offers, on otherwise idle cores. The authority used only 1.3 cores, because **each reply's `sendmsg` ran under the mutexes of the server and the scheduler**, at which the reader and all handlers blocked.
+
+| Variant | Answers per second |
+|---|---|
+| Before | 14,900 |
+| A quarter of the backlog | 14,000 |
+| The server's mutex released during the write | 12,900 |
+| 32 handlers instead of 4 | 19,200 |
+| Both of the last two | 20,000 |
+| A goroutine that writes the replies | 25,800 |
+| **That writer and 16 handlers** (built, for authorities on real sockets) | **31,800**, at 2.6 cores. Higher rates were not tried |
+
+**The backoff** honored `retryAfter`, but stopped at 20 s, which was sized for peers that all check in each minute. The 420,000 open sockets of the benchmark then make 28,000 calls per second.
+After `overloaded`, a peer outside the roster sample now backs off to 60 s. Timeouts, roster hosts and selected hosts keep 20 s. Its gain was not measured separately.
+The benchmark runs the real client, so it has the same backoff.
+
+### With both changes: still missed
+
+One run with one authority and the flags above. The peers had 28 cores, and used 6 to 14. **Steal time was 20%**, against 0.1% before, so the columns are not a controlled comparison.
+
+| | 14793bd7 | With both changes |
+|---|---|---|
+| Reconnections that succeeded | 49% | **97.1%**; p50 8 s, p99 123 s |
+| Joins that succeeded; their p50 and p99 | 98.5%; 24 and 418 s | 99.3%; 30 and 407 s |
+| Check-ins per second during the churn: answered, failed | 7,200, 25,300 | 7,500, 21,800 |
+| Tickets during the churn: granted, failed | 2,882, 895 | 3,063, 635 |
+| The authority's cores: join, churn, reconnection | 2.3, 2.6, 2.4 | 2.6, 2.8, 3.3 |
+| Its peak memory; keys at the end | 1.8 GB; 407,000 | 2.2 GB; 457,000 |
+| Late headers | 0 of 50 | **1 of 52**, by 115 ms |
+
+The backlog of the joins still lasted through the churn, and the gain of the replayed check-ins did not appear there. Why is not known. Real check-ins also cause probes, whose endpoint still writes under its mutexes, and wait while a block executes.
+New peers also keep the 20 s once a sample selects them, and the first sample selects all. 16% of the check-ins of newly selected hosts failed.
+The peers' processes again reached their limit of open files, which the failed joins and tickets include. A slower join, which would show the steady state without a backlog, was not run.
 
 ## `compare-saturation`: CPU time missed
 
