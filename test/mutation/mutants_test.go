@@ -25,6 +25,8 @@ const (
 
 func listMutants() []mutant {
 	ignoreSnapshotAge := overlay.ReplaceText(seekerPath, "case age > epoch.MaxSnapshotAge:", "case age > 100*epoch.MaxSnapshotAge:")
+	// A strict lookup checks the age a second time, before it verifies an offer.
+	verifyStaleOffer := overlay.ReplaceText("internal/node/read/fetch", "if pin.IsComplete(c.Now() - time.Since(calledAt).Milliseconds()) {", "if _ = calledAt; true {")
 	return []mutant{{
 		name: "seeker redraws after a timeout",
 		// A call has timed out once a hedge has answered. On a busy CPU, a fixed timeout would also discard honest answers.
@@ -47,7 +49,7 @@ func listMutants() []mutant {
 		expected:  checker.CheckAttackerShare,
 	}, {
 		name:  "stale snapshot is complete",
-		edits: []overlay.Edit{ignoreSnapshotAge},
+		edits: []overlay.Edit{ignoreSnapshotAge, verifyStaleOffer},
 		overrides: []string{
 			"parameters.split_threshold=2048",
 			// The cohort stalls for 15 s after all registrations are saved, and its other members keep answering.
@@ -58,6 +60,7 @@ func listMutants() []mutant {
 		name: "stale snapshot is complete and reports a fresh time",
 		edits: []overlay.Edit{
 			ignoreSnapshotAge,
+			verifyStaleOffer,
 			overlay.ReplaceText(seekerPath, "min(result.SnapshotTime, entry.Timestamp)", "now"),
 			overlay.PrependStatements(cohortPath+"seat", "View.GetIndexProof", `
 				if v.ownsLeaf(shard) && len(v.certified) > 0 { return v.certified[0].version.State.Prove(v.certified[0].Certificate, shard) }`),
