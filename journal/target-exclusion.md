@@ -7,11 +7,11 @@ From 220 to 280 s a burst had overloaded the network, and it had not recovered a
 
 ## Who was missing
 
-A provider can cause this failure only while it is running, but has no live saved record. From 200 to 334 s, 104 providers of all topics were in that state, 84 of them on the hot topic.
+A provider can cause this failure only while it is running, but has no live saved record. From 200 to 334 s, 103 providers of all topics were in that state, 84 of them on the hot topic.
 
 - All made their first registration, and began it between 228 and 263 s. No saved lease of a running provider lapsed in the measured interval.
-- None signed a record in its first 56 s. Nine never signed one, and the other 95 did so after 57 to 104 s. Those ran on 79 machines, so no starved machine explains them.
-- 91 got a receipt for their first record, after 1.0 to 9.8 s. The other four signed after the measured interval.
+- None signed a record in its first 56 s. Nine never signed one, and the other 94 did so after 57 to 104 s. Those ran on 79 machines, so no starved machine explains them.
+- 91 got a receipt for their first record, after 1.0 to 9.8 s. The other three signed after the measured interval.
 
 The first failure, in prefix `121` at 299 s, is provider `4497f7bd`. It began at 228.0 s, signed at 293.8 s and had its receipt at 296.9 s.
 The checker required it from 288.0 s, and a complete result can use a snapshot that is 10 s old.
@@ -35,7 +35,7 @@ This is [the provider without a ticket](bugs/l11-provider-without-a-ticket.md), 
 Three observations point to the authorities:
 
 - The delay begins with the burst, in which first-time seekers rise from 1,250 to 6,250 per second and load the authorities.
-- 14 of the 104 had been peers for over 12 minutes, so the join alone does not explain it.
+- 14 of the 103 had been peers for over 12 minutes, so the join alone does not explain it.
 - Renewals need a clock and a descriptor, but no authority. Of 102,556 that were signed from 240 to 300 s, 8 were more than 5 s behind their schedule, and none more than 9 s.
 
 ## Rejected explanations
