@@ -122,7 +122,7 @@ A *measurement* describes the commit that it names. [The specification](../spec/
 | [replica-overload](replica-overload.md) | Replicas keep up with changes that exceed a bundle | Stands |
 | [replica-capacity](replica-capacity.md) | Referrals and introductions reach the replicas that a load has started | Stands |
 | [lookup-collapse](lookup-collapse.md) | Refused lookups spare the roots of the tree, and start no replicas | Stands; the collapse itself was not reproduced |
-| [read-path-overload](read-path-overload.md) | Cheap refusals, paced replicas, and seekers that move to new ones | Stands |
+| [read-path-overload](read-path-overload.md) | Cheap refusals and paced replicas | Stands; the move to new replicas and the deferred hedges were reverted |
 | [stripes](stripes.md) | A replica of a large topic holds one stripe | Stands |
 | [stripes-review](stripes-review.md) | Review of the stripes | Its fixes stand |
 | [shared-stripes](shared-stripes.md) | Small topics share regional servers | Stands, as amended by [shared-stripes-review](shared-stripes-review.md) and [shared-servers-under-load](shared-servers-under-load.md) |

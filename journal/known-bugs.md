@@ -70,9 +70,12 @@ Scripts are in `test/knownissues`. `go test -timeout 30m ./... -v | grep 'known 
 - Seeds 1642, 3301 and 9348 of the simulation's sweep miss the 15 s bound on receipts, with liars only ([congestion](congestion.md)).
 - Restarts by SIGKILL can exceed a cohort's margin, and with a new port they can cost it its seal ([D19](bugs/d19-rolling-restarts.md)).
 - About 2% of first lookups pin a manifest that all liars offer and honest replicas lack, and take 1 to 3 s ([version confirmation](version-confirmation.md)).
-- A large topic [collapses when its hosts run out of CPU time](where-the-time-goes-stripes.md), and had not recovered 75 s after its load halved.
-- With silent shared servers, a lookup rarely takes 2.6 to 3.5 s. That fails `TestLyingSharedServersCannotForceRefusal/silent` in about 0.3% of its runs. The cause is unknown.
-- A restored ledger [halts if no host of its roster sample returns](sampled-roster-review.md). The authorities' heap [may grow with short-lived topics](test-margins.md).
+- A topic of 250,000 providers [collapses in a burst to 40,000 lookups/s](target-burst.md), and had not recovered 50 s later. New providers then [wait for their tickets](target-exclusion.md).
+- 2,150 joins per second [overload an authority](directory-and-kademlia-figures.md) that still has an idle core.
+- Four lying shared servers and one lying distant member can [get a lookup refused](near-liars.md) by reporting overload. After a heal, a lying parent can [keep its child stale](read-path-overload.md#left-as-it-is) for up to 16 slots.
+- A write's timeout can name an outdated cause. Once, on saturated cores, partial samples were refused or short until a redraw ([promise check](promise-check.md)).
+- With leases of 120 to 300 s, two of 130 seeds of the coalition's simulation missed a bound on recovery time. Its drawn plans have leases of at most 60 s.
+- A restored ledger [halts if no host of its roster sample returns](sampled-roster-review.md).
 - If only the root cohort stalls, a hidden last manifest [empties partial samples](redraws.md#a-hidden-last-manifest) once per seeker, or while half of the answering servers lie.
 - Partial samples take over 1 s too often at the start of an outage and around draws, and `complete_by` is a loose bound of over 70 minutes ([redraws](redraws.md)).
 - A busy topic that merges to one shard [saturates its members](split-bursts.md). A seeker that seldom visits a split topic of over four shards needs three or four round trips.
@@ -125,4 +128,4 @@ Commit cff6254 mixed fixes with features and was never released. Its fixes of A1
 
 ## Promises checked
 
-[promises-checked.md](promises-checked.md) has the result for each promise.
+[promise-check.md](promise-check.md) has the result for each promise, and [promises-checked.md](promises-checked.md) that of the third release.

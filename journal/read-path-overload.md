@@ -64,6 +64,8 @@ A seeker now moves to proven replicas that are no parents whenever the count has
 At 200 lookups/s, the p99 from 10 to 50 s fell from 272 to 344 ms to 184 to 240. A move takes effect with the next lookup, so the first window gains nothing.
 It costs a page and six probes per stripe, whose CPU time virtual time does not show.
 
+**The move, the factor of three and the deferred hedges are reverted,** because [a second run on 80 machines](where-the-time-goes-target.md#the-collapse-at-a-third-of-the-size) was worse with them.
+
 ## Tried or considered, and not kept
 
 | Option | Result |
