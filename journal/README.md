@@ -191,5 +191,6 @@ A *measurement* describes the commit that it names. [The specification](../spec/
 | [where-the-time-goes-stripes](where-the-time-goes-stripes.md) | Stripes, at half the target | Measurement |
 | [where-the-time-goes-target](where-the-time-goes-target.md) | The target, and real faults | Measurement |
 | [target-exclusion](target-exclusion.md) | Overload delayed first registrations by over 60 s, so complete results lacked them | Open |
+| [target-burst](target-burst.md) | Why the burst of the target failed, and did not recover | Measurement |
 | [directory-and-kademlia-figures](directory-and-kademlia-figures.md) | A million peers, Kademlia, idle peers and each interface, with version 4 | Measurement |
 | [second-release-figures](second-release-figures.md) | Faults, overload, Kademlia and each interface, before version 3 | Measurement |
