@@ -70,7 +70,7 @@ Scripts are in `test/knownissues`. `go test -timeout 30m ./... -v | grep 'known 
 - Seeds 1642, 3301 and 9348 of the simulation's sweep miss the 15 s bound on receipts, with liars only ([congestion](congestion.md)).
 - Restarts by SIGKILL can exceed a cohort's margin, and with a new port they can cost it its seal ([D19](bugs/d19-rolling-restarts.md)).
 - About 2% of first lookups pin a manifest that all liars offer and honest replicas lack, and take 1 to 3 s ([version confirmation](version-confirmation.md)).
-- A topic of 250,000 providers [collapses in a burst to 40,000 lookups/s](target-burst.md), and had not recovered 50 s later. New providers then [wait for their tickets](target-exclusion.md).
+- A topic of 250,000 providers [collapses in a burst to 40,000 lookups/s](target-burst.md), and had not recovered 50 s later. New providers are then [missing from complete results](target-exclusion.md), probably for lack of a ticket.
 - 2,150 joins per second [overload an authority](directory-and-kademlia-figures.md) that still has an idle core.
 - Four lying shared servers and one lying distant member can [get a lookup refused](near-liars.md) by reporting overload. After a heal, a lying parent can [keep its child stale](read-path-overload.md#left-as-it-is) for up to 16 slots.
 - A write's timeout can name an outdated cause. Once, on saturated cores, partial samples were refused or short until a redraw ([promise check](promise-check.md)).

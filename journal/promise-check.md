@@ -75,6 +75,8 @@ The attack failed, and no expired record was returned. Late samples held almost 
 The guarantees said that no choice of a liar raises the attackers' expected number. With a coverage below 1, that holds only as far as honest keys are spread evenly, which only
 [the specification](../spec/partial-samples.md#the-bound) said. The guarantees now say so too. No run showed that effect.
 
+The check was repeated at 1c376216, after the last fix. Every promise that it tested held, in 52,413 reads and 2,846 saved writes. That run did not test the shutdown's time limit.
+
 ## Reproductions of earlier bugs
 
 125 scripts, each for one bug of an earlier release, and 3 for overloaded clients, ran at 7a90d345.

@@ -51,7 +51,7 @@ Attackers had 20.01% of the samples and 20.00% of the providers. The busiest hon
 The median machine spent 30% in user space and 19% in the kernel, and sent 77 Mbit/s. Some task waited for a CPU 29% of the time, and for the disk 3%.
 The hot topic's p99 per machine was 841 ms in the median, and 2,207 on the last one.
 
-The slowest hot lookups waited for one of their stripes: a lookup needs a reply from each, and nearly all of them had one from a distant or busy replica.
+We infer that the slowest hot lookups waited for one of their stripes: a lookup needs a reply from each, and nearly all of them had one that took over 95 ms.
 Their p99 was still falling when the burst began, 150 s after the load had stopped rising. Replicas grew from 3,500 to about 14,000, a tenth of which were stale.
 
 ## The collapse at a third of the size
