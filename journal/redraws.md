@@ -95,6 +95,8 @@ A checkpoint does not say when its gaps end, so a refusal states the worst case 
 
 ## `long-outage` at full size
 
+The latest run, of 1c376216 on ten cores of a busy machine, had no violation and failed 4 of 40 windows: on both streams, the first 30 s after the loss (92 and 79% usable) and those from 210 s (91 and 95%). The rest of this section describes earlier builds.
+
 One run of 4ddd77cf on ten cores of a machine that other tests kept busy, most of all in the last four minutes. It had no violation. The redraw came 142 s after the loss of 40%.
 The median partial sample had at least 96% of its providers in every 30 s; before redraws, those of the hot topic were empty from 310 s.
 
