@@ -97,3 +97,20 @@ The destroyed machines were paused first, so that their histories could be copie
 ## Machines of one core
 
 `meshwork-20k` with ee87bbc2 on 236 machines of one core and four larger ones, at 1% steal time: all 94,895 lookups were complete, with no violation. The p99 was 130 ms for the hot topic, 128 for small topics and 250 for first-time seekers.
+
+## One quiet machine
+
+`cohortnet-bench run scenarios/five-regions.json --peer-processes 8` on 32 cores without AVX-512, the builds alternating. Every lookup was complete, every write was saved, and there was no violation.
+
+| Three runs | cdaa3aa | 1c376216 |
+|---|---|---|
+| Steal time, % | 2.3, 12.0, 0.3 | 0.1, 0.7, 1.7 |
+| p99 of the hot topic, ms | 207, 284, 199 | 166, 180, 201 |
+| p99 of small topics | 376, 427, 376 | 142, 137, 149 |
+| p99 of first-time seekers | 636, 717, 643 | 350, 364, 357 |
+| p50 of the hot topic | 102, 113, 101 | **105, 105, 105** |
+| CPU ms per lookup | 21.1, 24.1, 19.3 | 18.9, 19.1, 19.5 |
+| Memory of all peers, MiB | 6,643, 5,497, 5,458 | 6,101, 6,189, 6,834 |
+| Memory of all seekers, MiB | 1,868 to 1,908 | **2,065 to 2,089** |
+
+CPU time follows the steal time, and shows no gain in the quiet runs. The hot topic's ranges overlap.
